@@ -30,7 +30,6 @@ def create_writers(module_cluster):
         ("", "SELECT @# 7"),
     ],
 )
-@pytest.mark.xfail(reason="unfixed")
 def test_indirect_write_commits_after_a_rollback_of_the_first_ddl_statement(connect, before, after):
     connection = connect()
     script = f"""BEGIN; INSERT INTO note VALUES (1); {before};
@@ -50,7 +49,6 @@ def test_indirect_write_commits_after_a_rollback_of_the_first_ddl_statement(conn
         ("PREPARE new_job AS SELECT @# 7", "EXECUTE new_job"),
     ],
 )
-@pytest.mark.xfail(reason="unfixed")
 def test_unrecorded_indirect_write_is_refused(connect, before, after):
     connection = connect()
     connection.execute(f"BEGIN; {before}; CREATE TABLE draft ()")

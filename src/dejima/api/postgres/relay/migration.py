@@ -168,15 +168,17 @@ class Migration:
         await self._locks.acquire_locks(
             locks, self._locks.snapshot_position if modes.has_one_snapshot else None
         )
-        if not (statement.may_write or self._has_new_code):
+        is_write = statement.may_write or self._has_new_code
+        # Deferred triggers, a cursor's query and an operator can write too. The last reaches all tables.
+        may_write_indirectly = statement.keyword in ("set", "fetch", "move") or tables == planner.table_names
+        if not (is_write or may_write_indirectly):
             await self._send_command(execution)
             return
-        execution.calls += [
-            *recording.PREPARATION_CALLS,
-            *self._backend.wrap_in_peer_role(recording.TRIGGERS_CALL),
-            recording.UNRECORDED_WRITES_CALL,
-        ]
-        self._has_writes = True
+        execution.calls += recording.PREPARATION_CALLS
+        if is_write or self._first_statements:  # ROLLBACK TO may have removed the triggers of `execute_ddl`.
+            execution.calls += self._backend.wrap_in_peer_role(recording.TRIGGERS_CALL)
+            self._has_writes = True
+        execution.calls.append(recording.UNRECORDED_WRITES_CALL)
         await self._send_command(execution)
         await self._check_unrecorded_effects(self._backend.rows, statement.names)
 
