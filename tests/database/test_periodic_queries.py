@@ -125,7 +125,6 @@ def test_peer_checks_a_new_partition_after_direct_ddl_on_its_sibling(open_member
     member.commit_statements("INSERT INTO cab VALUES (3, 0)")
 
 
-@pytest.mark.xfail(reason="unfixed")
 def test_summary_has_the_untyped_literals_of_a_definition(member, connect_directly):
     connection = connect_directly()
     query = "ts_stat(concat('', ' ', 'id', 'äb', NULL, 'set_config(1)', ''::text, -1))"

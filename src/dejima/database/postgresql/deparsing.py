@@ -18,8 +18,10 @@ _SUMMARY_SQL = r"""(SELECT array_to_string(ARRAY(
     UNION SELECT keyword || ids[1]::oid::regclass FROM regexp_matches(tree, ':relid (\d+)', 'g') AS ids
     UNION SELECT 'NOWAIT' WHERE tree ~ ':waitPolicy [12]'
     UNION SELECT (SELECT quote_literal(string_agg(chr(greatest(code & 127, 32)), ''))
-        FROM unnest(string_to_array(bytes[1], ' ')::int[]) AS code)
-    FROM regexp_matches(tree, ':constvalue \d+ \[ (?:\S+ ){4}([^]]*) \]', 'g') AS bytes
+        FROM unnest((string_to_array(constant[2], ' ')::int[])[header_length + 1:]) AS code)
+    FROM regexp_matches(tree, ':consttype (\d+) [^{}]*:constvalue \d+ \[ ([-0-9 ]+) \]', 'g') AS constant,
+        CAST(CASE WHEN constant[1]::oid IN ('unknown'::regtype, 'cstring'::regtype) THEN 0 ELSE 4 END AS int)
+            AS header_length
 ), ', ') FROM (
     SELECT tree, CASE WHEN tree ~ ':commandType [2-5]|:hasForUpdate true' THEN 'UPDATE ' ELSE 'FROM ' END
     FROM CAST(%s AS text) AS tree OFFSET 0) AS node (tree, keyword))"""
