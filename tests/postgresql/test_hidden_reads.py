@@ -207,7 +207,6 @@ def test_claim_of_a_trigger_skips_no_row_of_another_trial(open_member, other_sql
         pytest.param("other", marks=pytest.mark.xfail(strict=True, reason="only the symbol is compared")),
     ],
 )
-@pytest.mark.xfail(reason="unfixed")
 def test_integer_addition_beside_an_extensions_column_locks_only_its_row(open_member, extension):
     """A renamed bundled module replaces pgvector, which the server may lack."""
     member = open_member(f"""{FLEET} CREATE EXTENSION cube;
@@ -224,7 +223,6 @@ def test_integer_addition_beside_an_extensions_column_locks_only_its_row(open_me
 FUNCTION_COUNT = 200
 
 
-@pytest.mark.xfail(reason="unfixed")
 def test_call_graph_is_not_traversed_for_each_function(open_member):
     functions = "".join(
         f"CREATE FUNCTION f{index + 1}() RETURNS bigint LANGUAGE sql AS 'SELECT f{index}()';"

@@ -54,9 +54,9 @@ CODE_VERSION_SQL = """SELECT count(*), sum(xmin::text::bigint) FROM (
     WHERE oid >= 16384 AND (SELECT relpersistence FROM pg_class WHERE oid = ev_class) <> 't') AS code"""
 _EXTENSIONS_WITHOUT_QUERIES = (
     "btree_gin,btree_gist,citext,cube,earthdistance,fuzzystrmatch,hstore,intarray,isn,ltree,moddatetime,"
-    "pg_trgm,pgcrypto,seg,unaccent,uuid-ossp,xml2"
+    "pg_trgm,pgcrypto,seg,unaccent,uuid-ossp,vector,xml2"
 )
-"""Modules of PostgreSQL's own distribution whose compiled functions use only their arguments.
+"""Modules of PostgreSQL's own distribution, and pgvector, whose compiled functions use only their arguments.
 
 The exception is `xpath_table`.
 """
@@ -186,7 +186,7 @@ class Auditor:
         self._code = _MemberCode((), self._system_functions)
         self.claimed_tables: frozenset[str] = frozenset()
         """Those that a function with SKIP LOCKED or NOWAIT names."""
-        self.draw_sources = DrawSources(schema, self._table_calls, self._find_names)
+        self.draw_sources = DrawSources(schema, self._table_calls, self._find_names, self._list_words)
         self.initial_views: dict[str, set[str]] | None = None
 
     def refresh_code(self, connection: Connection, *, may_wait: bool = True) -> None:
@@ -309,14 +309,16 @@ class Auditor:
         found = set(names)
         pending = list(found)
         while pending:
-            name = pending.pop()
-            words = set(split_words(self._shared_views[name][1]) if name in self._shared_views else ())
-            words.update(
-                *(each.get(name, ()) for each in (self._code.functions, self._code.views, table_calls))
-            )
+            words = self._list_words(pending.pop(), table_calls)
             pending += words - found
             found |= words
         return found
+
+    def _list_words(self, name: str, table_calls: Mapping[str, set[str]]) -> set[str]:
+        """Return the words of the definitions of `name`."""
+        words = set(split_words(self._shared_views[name][1]) if name in self._shared_views else ())
+        words.update(*(each.get(name, ()) for each in (self._code.functions, self._code.views, table_calls)))
+        return words
 
     def _find_tables(self, words: Iterable[str]) -> frozenset[str]:
         return frozenset(name for word in words for name in self._tables_by_word.get(word, ()))

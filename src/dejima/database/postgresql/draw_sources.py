@@ -1,6 +1,7 @@
 """Finds the functions, views and tables whose use may call `nextval` on the sequence of another table."""
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Set
+from functools import cache
 from typing import Any
 
 from dejima.database.postgresql.connection import Connection
@@ -29,9 +30,10 @@ class DrawSources:
         schema: MemberSchema,
         managed_calls: NameGraph,
         find_names: Callable[[Iterable[str], NameGraph], set[str]],
+        list_words: Callable[[str, NameGraph], set[str]],
     ) -> None:
         """`managed_calls` has the names that a write to each managed table can reach."""
-        self._managed_calls, self._find_names = managed_calls, find_names
+        self._managed_calls, self._find_names, self._list_words = managed_calls, find_names, list_words
         tables = [table for name, table in schema.tables.items() if name in schema.shared_names]
         self._table_oids = {table.oid for table in tables}
         self._sequence_oids = {column.sequence_oid for table in tables for column in table.columns.values()}
@@ -39,9 +41,9 @@ class DrawSources:
         self._rows: frozenset[Any] = frozenset()
         """Those of `_TABLE_CALLS_SQL`."""
         self._version: object = None
-        self._code_texts: dict[str, str] = {}
-        self._table_texts: dict[str, str] = {}
-        """Both map a name that leads to `nextval` to the words of all definitions that it reaches."""
+        self._code_names, self._table_names = set[str](), set[str]()
+        """Those that may lead to `nextval`."""
+        self._find_text: Callable[[str, bool], str] = lambda name, is_written: ""
         self.lowercase_names: Collection[str] = ()
 
     def refresh_names(self, connection: Connection, code_names: Iterable[str], code_version: object) -> None:
@@ -63,25 +65,42 @@ class DrawSources:
                 if sequence_oid in self._sequence_oids and table_oid not in self._table_oids:
                     calls.setdefault(table, set()).add(name)
 
-        def find_texts(names: Iterable[str], *, is_written: bool) -> dict[str, str]:
-            texts = {}
-            for name in names:
-                words = self._find_names([name], {})
-                if is_written or not words.isdisjoint(_WRITE_WORDS):
-                    words = self._find_names(words, calls)
-                text = " ".join(words).lower()  # Its strings may be dynamic SQL.
-                if "nextval" in text or words & sequence_names:
-                    texts[name] = text
-            return texts
+        def is_draw(word: str) -> bool:
+            return word in sequence_names or "nextval" in word.lower()  # A string may be dynamic SQL.
 
-        self._code_texts = find_texts(code_names, is_written=False)
-        self._table_texts = find_texts(calls, is_written=True)
-        self.lowercase_names = {name.lower() for name in (*self._code_texts, *self._table_texts)}
+        @cache  # Lazy, because the texts of all names have quadratic length.
+        def find_text(name: str, is_written: bool) -> str:
+            """Return the words of all definitions that `name` reaches, or "" if none draws."""
+            words = self._find_names([name], {})
+            if is_written or not words.isdisjoint(_WRITE_WORDS):
+                words = self._find_names(words, calls)
+            return " ".join(words).lower() if any(map(is_draw, words)) else ""
+
+        code_names = set(code_names)
+        names = self._find_callers([*code_names, *calls], calls, is_draw)
+        self._find_text = find_text
+        self._code_names, self._table_names = names & code_names, names & calls.keys()
+        self.lowercase_names = {name.lower() for name in self._code_names | self._table_names}
         self._version = version
+
+    def _find_callers(self, roots: list[str], calls: NameGraph, is_target: Callable[[str], bool]) -> set[str]:
+        """Return the names on all paths from `roots` to a target, in linear time."""
+        callers: dict[str, list[str]] = {name: [] for name in roots}
+        pending = list(callers)
+        while pending:
+            for word in self._list_words(name := pending.pop(), calls):
+                if word not in callers:
+                    pending.append(word)
+                callers.setdefault(word, []).append(name)
+        found, pending = set[str](), list(filter(is_target, callers))
+        while pending:
+            found.add(name := pending.pop())
+            pending += callers.pop(name, ())
+        return found
 
     def list_texts(self, words: Set[str]) -> list[str]:
         """Return the definitions with `nextval` that a statement with `words` can reach."""
-        sources = (
-            [self._code_texts] if words.isdisjoint(_WRITE_WORDS) else [self._code_texts, self._table_texts]
-        )
-        return [texts[word] for texts in sources if texts for word in words if word in texts]
+        texts = [self._find_text(name, False) for name in words & self._code_names]
+        if not words.isdisjoint(_WRITE_WORDS):
+            texts += [self._find_text(name, True) for name in words & self._table_names]
+        return list(filter(None, texts))
