@@ -278,7 +278,6 @@ def test_decimal_quotient_keeps_more_than_53_bits(connection):
         ("JSONB", "[1]"),
     ],
 )
-@pytest.mark.xfail(reason="unfixed")
 def test_cast_of_a_parameter_or_a_literal_equals_the_cast_operator(connection, type_name, text):
     for operand, value in [("%s", text), ("%s", None), (f"'{text}'", None)]:
         parameters = [value] * operand.count("%s")
@@ -294,7 +293,6 @@ def test_cast_of_a_parameter_or_a_literal_equals_the_cast_operator(connection, t
     ("expression", "expected"),
     [("ok + ok", 2), ("-ok", -1), ("max(ok + ok)", 2), ("(id > 0) + (id < 2)", 2), ("ok + ok > 1", True)],
 )
-@pytest.mark.xfail(reason="unfixed")
 def test_arithmetic_on_booleans_yields_an_integer(cluster, connection, prefix, expression, expected):
     sql = f"SELECT {prefix} {expression} FROM (SELECT id, CAST(id AS BOOLEAN) AS ok FROM ride WHERE id = 1)"
 

@@ -35,7 +35,15 @@ CAST_PATTERN = re.compile(
 PARAMETER_PATTERN = re.compile(r"\$[0-9]{1,9}")
 ESCAPE_PATTERN = re.compile(rb"\\(?:([0-7]{1,3})|x([0-9a-fA-F]{1,2})|(.))", re.DOTALL)
 ESCAPED_BYTES = {b"b": b"\b", b"f": b"\f", b"n": b"\n", b"r": b"\r", b"t": b"\t", b"v": b"\v"}
-_AS_UUID_PATTERN = re.compile(r"(?:\s*::\s*uuid\b)?\s*as\s+uuid\s*\)", re.IGNORECASE)
+_TEXT_TYPE_NAME = (
+    r"uuid|date|jsonb?|timestamptz|timestamp(?: with(?:out)? time zone)?|time(?: without time zone)?"
+)
+_CAST_END_PATTERN = re.compile(
+    rf"(?:\s*::\s*(?P<inner>{_TEXT_TYPE_NAME})(?:\(6\))?)?"
+    rf"\s*\bas\s+(?P<type>(?(inner)(?P=inner)|(?:{_TEXT_TYPE_NAME})))(?:\(6\))?\s*\)",
+    re.IGNORECASE | re.ASCII,
+)
+"""It follows the operand of a CAST to a type that SQLite stores as text. 6 is the default precision."""
 SORTED_INSERT_PATTERN = re.compile(
     r"(?P<target>INSERT INTO [^()']++\([^()']++\)) SELECT p0(?>[^']*? FROM \(VALUES )(?P<rows>.+)"
     r"\) AS imp_sen\((?P<aliases>(?:p\d++, )++)sen_counter\) ORDER BY sen_counter"
@@ -99,10 +107,11 @@ def translate_statement(sql: str) -> Translation:
         if text[0] in "'$" or text == "null":
             cast, cast_end = _parse_cast(sql, end)
             is_in_cast = index >= 2 and tokens[index - 2] == "cast" and tokens[index - 1] == "("
-            if match := is_in_cast and _AS_UUID_PATTERN.match(sql, end):  # SQLite's cast yields a number.
-                value_sql = (
-                    _translate_value(sql[start:end], Cast(OIDS_BY_NAME["uuid"], ()), translation) + " "
-                )
+            match = _CAST_END_PATTERN.match(sql, end) if is_in_cast else None
+            # SQLite's cast yields a number. That of NULL stays if it can type a date or JSON result.
+            if match and (text != "null" or match["inner"] or match["type"].lower() == "uuid"):
+                cast = Cast(OIDS_BY_NAME[match["type"].lower()])
+                value_sql = _translate_value(sql[start:end], cast, translation) + " "
                 start, cast_end = tokens.items[index - 2].start, match.end()
             else:
                 value_sql = _translate_value(sql[start:end], cast, translation)

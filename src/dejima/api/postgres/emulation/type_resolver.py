@@ -36,6 +36,7 @@ TYPE_PRESERVING_NODES = (
     *(exp.Coalesce, exp.Nullif, exp.Max, exp.Min, exp.Greatest, exp.Least),
 )
 """Nodes whose operands have the type of their result."""
+_ARITHMETIC_NODES = (exp.Neg, exp.Add, exp.Sub, exp.Mul, exp.Mod)
 _AGGREGATE_NODES = (exp.Count, exp.Sum, exp.Filter, exp.Window)
 FUNCTION_TYPES = {"julianday": "float", "total": "float", "unixepoch": "decimal", "printf": "text"}
 """Of SQLite's functions that sqlglot lacks. With `subsec`, `unixepoch` has a fraction."""
@@ -148,7 +149,12 @@ class TypeResolver:
             )
         for division in reversed(list(copy.find_all(exp.Div))):  # With NULL, sqlglot would make it a float.
             division.replace(exp.Mul(this=division.this, expression=division.expression))
-        return COLUMN_TYPES.get(infer_type_name(copy, "sqlite"))
+        type_name = infer_type_name(copy, "sqlite")
+        if type_name == "BOOLEAN" and copy.find(*_ARITHMETIC_NODES):
+            while term := copy.find(*_ARITHMETIC_NODES):  # sqlglot gives a sum of booleans their type.
+                term.replace(exp.cast(exp.null(), "BIGINT"))
+            type_name = infer_type_name(copy, "sqlite")
+        return COLUMN_TYPES.get(type_name)
 
     def get_expected_type(self, node: exp.Expr) -> str | None:
         """Return the type that the context of `node` implies."""
