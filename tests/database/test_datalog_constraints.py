@@ -72,3 +72,18 @@ def test_stored_overflow_can_be_corrected(open_constrained):
     member = open_constrained(SUM_CONSTRAINT, f"INSERT INTO shift VALUES (3, 1, {2**63 - 1})")
     member.commit_statements("DELETE FROM shift WHERE id = 3")
     assert member.select_rows("SELECT count(*) FROM shift") == [(2,)]
+
+
+@pytest.mark.xfail(strict=True, reason="the row does not match its own view row")
+@pytest.mark.parametrize("body", ["cab(I, N, 2)", "cab(I, N, S), S > 1"])
+def test_row_with_null_matches_its_own_row_in_a_filtered_view(open_member, tmp_path, body):
+    rules = f"""source cab('ID':int, 'NUMBER':int, 'STATE':int). view v('ID':int, 'NUMBER':int).
+        v(I, N) :- cab(I, N, S), S > 0. +cab(I, N, 1) :- v(I, N), not cab(I, N, _).
+        -cab(I, N, S) :- cab(I, N, S), S > 0, not v(I, N).
+        _|_ :- {body}, not v(I, N). _|_ :- cab(I, N, 0), not v(I, N)."""
+    schema = """CREATE TABLE cab (id BIGINT PRIMARY KEY, number BIGINT, state BIGINT);
+        INSERT INTO cab VALUES (1, NULL, 1), (2, NULL, 2)"""
+    member = open_member(schema, define_rules(tmp_path, "id, number", rules))
+    assert member.get_refusal("UPDATE cab SET state = 0").code == "rule_rejected"
+    member.commit_statements("UPDATE cab SET state = 2")
+    assert member.run_incoming(("g", [("t", (1,), (1, None), None)])).steps[0].refusal.code == "rule_rejected"

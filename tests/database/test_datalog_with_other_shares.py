@@ -2,7 +2,7 @@
 
 import pytest
 
-from dejima.database.interface import Step
+from dejima.database.interface import Step, TrialRequest
 from tests.database.members import define_share
 
 SCHEMA = """CREATE TABLE cab (id BIGINT PRIMARY KEY, zone BIGINT, seats BIGINT);
@@ -89,3 +89,67 @@ def test_requested_null_is_rejected_if_another_share_writes_it(open_member, defi
     member = open_member(SCHEMA, seat_share, define_cabs("g", ""))
     inputs = [("seats", [("t", (1,), (1, 4), (1, None))]), ("g", [("t", (1,), (1, 1, 4), (1, 1, None))])]
     assert get_refusal_code(member, order(inputs)) == "putback_rejected"
+
+
+PERMIT_RULES = """source cab('ID':int, 'ZONE':int, 'PERMIT':int). view v('ID':int, 'ZONE':int).
+    v(I, Z) :- cab(I, Z, _). -cab(I, Z, P) :- cab(I, Z, P), not v(I, Z).
+    +cab(I, Z, P) :- v(I, Z), cab(I, _, P), not cab(I, Z, _). +cab(I, Z, 0) :- v(I, Z), not cab(I, _, _)."""
+PERMIT_CONSTRAINT = "_|_ :- v(I, 9), not cab(I, _, 1)."
+PERMIT_INPUTS = [
+    ("permits", [("t", (1,), (1, 0), (1, 1)), ("t", (2,), None, (2, 1))]),
+    ("g", [("t", (1,), (1, 1), (1, 9)), ("t", (2,), None, (2, 9))]),
+]
+
+
+@pytest.fixture
+def open_with_permits(open_member, tmp_path):
+    def open_constrained(rules):
+        (path := tmp_path / "g.dl").write_text(f"{PERMIT_RULES} {rules}")
+        return open_member(
+            """CREATE TABLE cab (id BIGINT PRIMARY KEY, zone BIGINT DEFAULT 1, permit BIGINT DEFAULT 0);
+            INSERT INTO cab VALUES (1, 1, 0)""",
+            POSITION_SHARE,
+            define_share("permits.t", "id, permit", "SELECT id, permit FROM cab"),
+            define_share("g.t", "id, zone", None, datalog=str(path)),
+        )
+
+    return open_constrained
+
+
+@pytest.mark.xfail(strict=True, reason="the check reverts the column of the other share")
+@pytest.mark.parametrize(
+    "rules",
+    [
+        PERMIT_CONSTRAINT,
+        "allowed(I) :- cab(I, _, P), P > 0. _|_ :- v(I, 9), not cab(I, 9, _), not allowed(I).",
+    ],
+)
+def test_request_may_refer_to_a_column_from_another_share(open_with_permits, rules):
+    member = open_with_permits(rules)
+    permits, zones = PERMIT_INPUTS
+    for order in (list, reversed):
+        assert get_refusal_code(member, order(PERMIT_INPUTS)) is None
+        for change in permits[1]:
+            inputs = [("map", zones[1]), ("permits", [change]), zones]
+            assert get_refusal_code(member, order(inputs)) == "rule_rejected"
+
+
+@pytest.mark.parametrize(
+    "body",
+    ["v(I, _), not cab(I, _, _)", "v(I, 9), not cab(I, 9, _)", "v(2, Z), not cab(2, Z, 1)", "+cab(_, 9, _)"],
+)
+def test_column_from_another_share_does_not_hide_a_violation(open_with_permits, body):
+    member = open_with_permits(f"{PERMIT_CONSTRAINT} _|_ :- {body}.")
+    assert get_refusal_code(member, [("map", PERMIT_INPUTS[1][1]), *PERMIT_INPUTS]) == "rule_rejected"
+
+
+@pytest.mark.xfail(reason="concurrent steps share the accepted request")
+def test_concurrent_requests_may_refer_to_rows_outside_the_view(open_member, define_cabs):
+    share = define_cabs("g", "_|_ :- v(_, Z, _), not cab(Z, _, _).")
+    member = open_member(SCHEMA + "; INSERT INTO cab VALUES (3, 1, 4), (4, 1, 4)", POSITION_SHARE, share)
+    inputs = [
+        [("map", [("t", (n + 10,), None, (n + 10, 0))]), ("g", [("t", (n,), (n, 1, 4), (n, n + 10, 4))])]
+        for n in (1, 3, 4)
+    ]
+    requests = [TrialRequest([Step(incoming=each, joint_groups=("map", "g"))]) for each in inputs]
+    assert [trial.steps[0].refusal for trial in member.database.run_trials(requests)] == [None] * 3
