@@ -17,7 +17,6 @@ def test_update_with_several_matches_per_row_is_refused(cluster, peer):
     assert cluster.query_rows(peer, "SELECT count(*), max(value) FROM item") == [(10, 22)]
 
 
-@pytest.mark.xfail(strict=True, reason="each match counts")
 @pytest.mark.parametrize("clause", ["", "RETURNING id"])
 def test_deleted_row_counts_once_over_http(cluster, clause):
     [result] = cluster.submit_transaction("a", f"{DELETE} {clause}")["results"]
@@ -26,7 +25,6 @@ def test_deleted_row_counts_once_over_http(cluster, clause):
     assert cluster.query_rows("a", "SELECT count(*) FROM item") == [(8,)]
 
 
-@pytest.mark.xfail(strict=True, reason="each match counts")
 @pytest.mark.parametrize("clause", ["", "RETURNING id"])
 @pytest.mark.parametrize("is_prepared", [False, True])
 def test_deleted_row_counts_once_in_a_session(cluster, connect, clause, is_prepared):
@@ -38,7 +36,6 @@ def test_deleted_row_counts_once_in_a_session(cluster, connect, clause, is_prepa
     assert cluster.query_rows("a", "SELECT count(*) FROM item") == [(8,)]
 
 
-@pytest.mark.xfail(strict=True, reason="each match counts")
 def test_deletion_is_refused_after_its_repeated_rows_were_sent(cluster, connect):
     with pytest.raises(psycopg.Error, match="matches one row several times"):
         connect().execute(f"{DELETE} RETURNING repeat('x', 5000000)")
@@ -48,4 +45,4 @@ def test_deletion_is_refused_after_its_repeated_rows_were_sent(cluster, connect)
 @pytest.fixture(autouse=True)
 def restore_deleted_rows(cluster):
     yield
-    cluster.commit_transaction("a", "INSERT INTO item VALUES (1, 0), (2, 0) ON CONFLICT DO NOTHING")
+    cluster.commit_transaction("a", "INSERT INTO item VALUES (1, 0, 0), (2, 0, 0) ON CONFLICT DO NOTHING")

@@ -428,8 +428,8 @@ def convert_view_writes(
     """Return the changes that one statement's `writes` request, and the markers of its key updates."""
     pairs = [[view.convert_row(row) if row else None for row in write] for write in writes]
     removed = dict(old for old, _ in pairs if old)
-    if sum(bool(old and new) for old, new in pairs) > len(removed):
-        message = f"{view.label}: UPDATE ... FROM matches one row several times; use EXISTS or DISTINCT"
+    if sum(bool(old) for old, _ in pairs) > len(removed):
+        message = f"{view.label}: FROM or USING matches one row several times; use EXISTS or DISTINCT"
         raise StepError("duplicate_key", message)
     added: dict[Row, Row] = {}
     for key, row in (new for _, new in pairs if new):

@@ -33,6 +33,7 @@ from dejima.database.prediction import Predictor
 from dejima.database.projections import ViewChanges, add_group_changes
 from dejima.database.putbacks import check_net_changes, run_putbacks, write_shared_table
 from dejima.database.refusals import StepError, build_row_limit_error
+from dejima.database.repeated_deletions import find_repeated_deletions
 from dejima.database.request_constraints import iterate_overlapped_requests
 from dejima.database.request_order import postpone_covered_requests
 from dejima.database.row_rules import RejectCheck
@@ -354,6 +355,10 @@ class StepRunner:
         if view_writes:
             if target not in self._views_by_sql_name:
                 raise refusals.build_view_write_error()
+            if repeated := find_repeated_deletions(view_writes):
+                view_writes = [write for index, write in enumerate(view_writes) if index not in repeated]
+                result.rows = [row for index, row in enumerate(result.rows) if index not in repeated]
+                result.row_count = len(view_writes)
             write_shared_table(self._views_by_sql_name[target], view_writes, self._executor, markers)
         expected_row_count = statement.expected_row_count
         if expected_row_count is not None and result.row_count != expected_row_count:

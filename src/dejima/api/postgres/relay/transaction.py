@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from functools import partial
+from itertools import count
 from typing import Any, cast
 
 from msgspec.structs import replace
@@ -23,7 +24,7 @@ from dejima.api.postgres.relay.prepared import Execution, Prepared, PreparedStat
 from dejima.api.postgres.relay.state import Modes, SessionState
 from dejima.api.postgres.relay.values import OPAQUE_VALUE
 from dejima.changes import LockSet, merge_locks
-from dejima.database.backend import Operation
+from dejima.database.backend import Operation, ViewWrite
 from dejima.database.chunks import MAX_UNPACKED_COUNT, OperationLog
 from dejima.database.memory import MemoryBudget
 from dejima.database.postgresql.sessions.activity import ACTIVITY_CALL
@@ -45,6 +46,7 @@ from dejima.database.postgresql.sessions.planning import PlannedQuery
 from dejima.database.postgresql.sessions.statements import DEFERRED_WORK, Kind, SessionStatement
 from dejima.database.postgresql.triggers import VIEW_TARGET_SETTING
 from dejima.database.refusals import StepError
+from dejima.database.repeated_deletions import find_repeated_deletions
 from dejima.database.waiting import yield_if_due
 from dejima.runtime.service import SessionService
 from dejima.sql import wire
@@ -504,7 +506,7 @@ class Transaction:
             activity_rows = self._backend.rows
             await self._channel.run_calls(self._build_view_target_call(""))
             self._backend.rows = activity_rows
-        await self._collect_effects(statement, query, locks)
+        output = await self._collect_effects(statement, query, locks, output)
         if locks:
             self._planner.record_table_locks(statement, locks)
         if not statement.waits_for_locks and (command.is_simple or command.arguments is not None):
@@ -577,9 +579,9 @@ class Transaction:
         return taken, [write[1:] for write in view_writes]
 
     async def _collect_effects(
-        self, statement: SessionStatement, query: PlannedQuery, locks: LockSet
-    ) -> None:
-        """Take what a successful statement did, and add the locks that follow from it."""
+        self, statement: SessionStatement, query: PlannedQuery, locks: LockSet, response: bytes | None = None
+    ) -> bytes | None:
+        """Take what a successful statement did, add the resulting locks, and return its final `response`."""
         earlier_activity = self._backend.rows
         self._needs_confirmation |= query.audit_scope is not None
         operations, view_writes = await self._take_operations(locks)
@@ -595,11 +597,29 @@ class Transaction:
                 self._has_temporary_writes = True
                 self.has_session_effect |= not self._drops_at_commit
                 self._state.forget_modes()
+        if response and (repeated := find_repeated_deletions(view_writes)):
+            response, view_writes = self._omit_deletions(response, view_writes, repeated)
         if view_writes:
             self._needs_confirmation = True
             write = partial(self._database.write_shared_table, self._backend, statement, view_writes, locks)
             self._operations.extend(written := await self._channel.run_in_lane(write))
             self.has_effect |= self._database.has_effect(written)
+        return response
+
+    def _omit_deletions(
+        self, response: bytes, writes: list[ViewWrite], indexes: set[int]
+    ) -> tuple[bytes, list[ViewWrite]]:
+        """Omit the `writes` at `indexes` and their rows, if `response` is complete and still buffered."""
+        backend = self._backend
+        *messages, completion = wire.split_messages(response)
+        if completion[:1] != b"C" or not backend.output.endswith(response):
+            return response, writes
+        writes = [write for index, write in enumerate(writes) if index not in indexes]
+        row_indexes = count()
+        messages = [each for each in messages if each[:1] != b"D" or next(row_indexes) not in indexes]
+        backend.completion = wire.build_message(b"C", b"DELETE %d\0" % len(writes))
+        backend.output[-len(response) :] = corrected = b"".join([*messages, backend.completion])
+        return corrected, writes
 
     async def fill_held_cursors(self) -> None:
         """Compute the rows of its held cursors now, as a MOVE would, so that COMMIT only copies them."""
