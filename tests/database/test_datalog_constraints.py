@@ -74,7 +74,6 @@ def test_stored_overflow_can_be_corrected(open_constrained):
     assert member.select_rows("SELECT count(*) FROM shift") == [(2,)]
 
 
-@pytest.mark.xfail(strict=True, reason="the row does not match its own view row")
 @pytest.mark.parametrize("body", ["cab(I, N, 2)", "cab(I, N, S), S > 1"])
 def test_row_with_null_matches_its_own_row_in_a_filtered_view(open_member, tmp_path, body):
     rules = f"""source cab('ID':int, 'NUMBER':int, 'STATE':int). view v('ID':int, 'NUMBER':int).

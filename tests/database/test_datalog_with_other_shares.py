@@ -116,7 +116,6 @@ def open_with_permits(open_member, tmp_path):
     return open_constrained
 
 
-@pytest.mark.xfail(strict=True, reason="the check reverts the column of the other share")
 @pytest.mark.parametrize(
     "rules",
     [
@@ -143,7 +142,6 @@ def test_column_from_another_share_does_not_hide_a_violation(open_with_permits, 
     assert get_refusal_code(member, [("map", PERMIT_INPUTS[1][1]), *PERMIT_INPUTS]) == "rule_rejected"
 
 
-@pytest.mark.xfail(reason="concurrent steps share the accepted request")
 def test_concurrent_requests_may_refer_to_rows_outside_the_view(open_member, define_cabs):
     share = define_cabs("g", "_|_ :- v(_, Z, _), not cab(Z, _, _).")
     member = open_member(SCHEMA + "; INSERT INTO cab VALUES (3, 1, 4), (4, 1, 4)", POSITION_SHARE, share)

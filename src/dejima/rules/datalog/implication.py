@@ -12,8 +12,15 @@ from dejima.rules.datalog.program import (
     Rule,
     Variable,
     is_bound,
+    iterate_variables,
 )
-from dejima.rules.datalog.rewriting import Unfolder, name_anonymous_variables, substitute_literal
+from dejima.rules.datalog.rewriting import (
+    Unfolder,
+    find_singletons,
+    hide_variables,
+    name_anonymous_variables,
+    substitute_literal,
+)
 
 _MAX_SEARCH_STEPS = 2000
 
@@ -65,6 +72,38 @@ def is_contradictory(body: Sequence[Literal], program: Program) -> bool:
                 for rule in program.rules.get(literal.predicate, ())
             )
             for conjunction in Unfolder(program).unfold_body(body)
+        )
+    except DatalogError:
+        return False
+
+
+def _remove_filters(rule: Rule) -> Rule:
+    """Return `rule` with only the atoms that can copy a NULL to its head, and only their head variables."""
+    atoms, outputs = [atom for atom in rule.atoms if not atom.is_negated], set(iterate_variables([rule.head]))
+    nullable = find_singletons(atoms) & outputs
+    copying_atoms = [atom for atom in atoms if not nullable.isdisjoint(atom.arguments)]
+    return Rule(
+        rule.head, tuple(hide_variables(atom, set(atom.arguments) - outputs) for atom in copying_atoms)
+    )
+
+
+def detects_requested_change(body: Sequence[Literal], program: Program) -> bool:
+    """Return whether `body` tests that the view lacks a row which get copies from the body's own rows."""
+    dependents = program.find_dependents([program.view.name])
+    atoms = [
+        each for each in body if isinstance(each, Atom) and each.is_negated and each.predicate in dependents
+    ]
+    if not atoms:
+        return False
+    try:
+        return is_contradictory(body, program) or all(
+            any(
+                derives_atom(rule, atom, conjunction)
+                for rule in map(_remove_filters, program.rules.get(atom.predicate, ()))
+                if rule.body
+            )
+            for conjunction in Unfolder(program).unfold_body(body)
+            for atom in atoms
         )
     except DatalogError:
         return False

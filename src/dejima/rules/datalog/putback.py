@@ -192,7 +192,7 @@ class DatalogPutback:
         if checks_request:
             self._run_checks(self._request_checks, context)
             if self._checker:
-                self._checker.accepted_request = set(removed), set(added)
+                self._checker.record_request((set(removed), set(added)))
         writes = [write for delta in self._deltas for write in delta.compute_writes(context, updates)]
         if checks_view:
             self._check_side_effects(context)
@@ -214,7 +214,7 @@ class DatalogPutback:
 
     def start_step(self) -> None:
         if self._checker:
-            self._checker.accepted_request = None
+            self._checker.record_request(None)
 
     def check_request(
         self,

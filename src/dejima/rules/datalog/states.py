@@ -7,7 +7,7 @@ from statistics import fmean
 from typing import Any
 
 from dejima.changes import Row
-from dejima.rules.datalog.implication import is_contradictory
+from dejima.rules.datalog.implication import detects_requested_change
 from dejima.rules.datalog.joins import GetLookup, JoinPlan
 from dejima.rules.datalog.lookups import (
     Context,
@@ -127,5 +127,5 @@ class ResultState(State):
     def _matches_null(self, rule: Rule, /) -> bool:
         """NULL joins nothing, except in a rule that detects a requested change."""
         return any(atom.is_negated and atom.predicate in self._view_dependents for atom in rule.atoms) and (
-            rule.head.predicate[0] in "+-" or is_contradictory(rule.body, self.program)
+            rule.head.predicate[0] in "+-" or detects_requested_change(rule.body, self.program)
         )

@@ -1,9 +1,10 @@
 """Renders get as one SELECT, which the view compiler then treats like a member's own."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from itertools import combinations, count
 
 from dejima.config.model import ColumnType
+from dejima.rules.datalog.implication import detects_requested_change
 from dejima.rules.datalog.inference import ValueType, infer_expression
 from dejima.rules.datalog.program import (
     Atom,
@@ -16,8 +17,9 @@ from dejima.rules.datalog.program import (
     Rule,
     Variable,
     iterate_assignments,
+    iterate_variables,
 )
-from dejima.rules.datalog.rewriting import Unfolder, simplify_rule
+from dejima.rules.datalog.rewriting import Unfolder, find_singletons, simplify_rule
 from dejima.rules.datalog.sources import SourceTable
 from dejima.rules.putbacks.tables import format_where
 from dejima.sql.text import quote_name, quote_text
@@ -96,10 +98,11 @@ class ViewRenderer:
 
     def render_constraint(self, constraint: Rule) -> list[str]:
         """Return queries of which one has a row if the stored rows violate `constraint`."""
-        return [
-            f"SELECT 1{self._render_body(body, _Scope(self._dialect, None))} LIMIT 1"
-            for body in self._unfolder.unfold_body(constraint.body)
-        ]
+        return [self._render_violation(body) for body in self._unfolder.unfold_body(constraint.body)]
+
+    def _render_violation(self, body: Sequence[Literal]) -> str:
+        matches_null = detects_requested_change(body, self._program)
+        return f"SELECT 1{self._render_body(body, _Scope(self._dialect, None), matches_null)} LIMIT 1"
 
     def _has_distinct_rows(self, rule: Rule) -> bool:
         """Return whether the head determines a unique key of every joined table."""
@@ -114,8 +117,18 @@ class ViewRenderer:
                 known.update(filter(None, atom.arguments))
         return not pending and not any(atom.predicate in self._program.aggregations for atom in rule.atoms)
 
-    def _render_body(self, body: Sequence[Literal], scope: _Scope) -> str:
-        """Return the FROM and WHERE clauses of an unfolded `body`, and bind its variables in `scope`."""
+    def _render_body(
+        self,
+        body: Sequence[Literal],
+        scope: _Scope,
+        matches_null: bool = False,
+        nullable: Collection[Variable] = (),
+    ) -> str:
+        """Return the FROM and WHERE clauses of an unfolded `body`, and bind its variables in `scope`.
+
+        NULL matches NULL in the bound variables `nullable`, and with `matches_null` in a negated view atom.
+        """
+        conditions = []
         tables, comparisons = [], [literal for literal in body if isinstance(literal, Comparison)]
         atoms = [literal for literal in body if isinstance(literal, Atom)]
         for atom in (atom for atom in atoms if not atom.is_negated):
@@ -126,12 +139,15 @@ class ViewRenderer:
                 column = node if node and is_new else Variable(columns[index])
                 scope.values[column] = columns[index]
                 scope.types[column] = self._program.types[atom.predicate][index]
-                if node and not is_new:
+                if node and not is_new and node in nullable:
+                    left, right = columns[index], scope.values[node]
+                    conditions.append(f"({left} = {right} OR {left} IS NULL AND {right} IS NULL)")
+                elif node and not is_new:
                     comparisons.append(Comparison("=", column, node))
         for variable, value in iterate_assignments(body, scope.values):
             scope.values[variable] = scope.render_expression(value)
             scope.types[variable] = infer_expression(value, scope.types)
-        conditions = list(map(scope.render_comparison, comparisons))
+        conditions += map(scope.render_comparison, comparisons)
         for atom in (atom for atom in atoms if atom.is_negated):
             for inner in self._unfolder.unfold_body(
                 [Atom(atom.predicate, atom.arguments, False, atom.position)]
@@ -139,7 +155,21 @@ class ViewRenderer:
                 conditions.append(
                     f"NOT EXISTS (SELECT 1{self._render_body(inner, _Scope(self._dialect, scope))})"
                 )
+                if matches_null and atom.predicate in self._program.find_dependents(
+                    [self._program.view.name]
+                ):
+                    conditions += self._render_null_test(atom, inner, scope)
         return (f" FROM {', '.join(tables)}" if tables else "") + format_where(conditions)
+
+    def _render_null_test(self, atom: Atom, definition: Sequence[Literal], scope: _Scope) -> list[str]:
+        """Only rows with NULL evaluate this second negation of `atom`, because it permits no hash join."""
+        singletons = find_singletons(
+            [each for each in definition if isinstance(each, Atom) and not each.is_negated]
+        )
+        nullable = [each for each in iterate_variables([atom]) if each in singletons]
+        has_values = " AND ".join(f"{scope.values[each]} IS NOT NULL" for each in nullable)
+        clauses = self._render_body(definition, _Scope(self._dialect, scope), nullable=nullable)
+        return [f"({has_values} OR NOT EXISTS (SELECT 1{clauses}))"] if nullable else []
 
     def _open_relation(self, predicate: str, scope: _Scope) -> tuple[str, list[str]]:
         """Return a FROM item for a source or an aggregation, and the SQL of its columns."""
