@@ -123,6 +123,30 @@ def test_partition_dropped_at_a_stopped_peer_stops_the_group_until_it_is_resynch
     assert cluster.query_rows("b", "SELECT count(*) FROM item, note") == [(10,)]
 
 
+def test_killed_postgresql_peer_awaits_a_comparison_only_after_direct_ddl(start_alliance):
+    alliance = create_item_alliance("ab")
+    alliance.peers["b"]["database"], alliance.schemas["b"] = "postgresql", PARTITIONED_SCHEMA
+    cluster = start_alliance(alliance)
+    cluster.commit_transaction("a", INCREMENT)
+    cluster.stop_node("a")  # No comparison can end without it.
+    cluster.kill_node("b")
+    cluster.start_node("b")
+    assert "comparing the copies" not in cluster.get_status("b")["groups"]["ab"]
+    cluster.kill_node("b")
+    with cluster.connect_database("b") as connection:
+        connection.execute("DROP TABLE item_7")
+
+    cluster.start_node("b", wait=False)
+
+    def is_comparison_required():
+        with suppress(httpx.TransportError):
+            return "comparing the copies" in cluster.get_status("b")["groups"]["ab"]
+
+    wait_until(is_comparison_required)
+    cluster.start_node("a", wait=False)
+    wait_until_stopped(cluster, "b")
+
+
 def test_group_resumes_after_its_required_comparison_has_timed_out(start_alliance):
     cluster = start_alliance(create_item_alliance("ab"))
     cluster.stop_node("b")

@@ -8,7 +8,7 @@ from dejima.database.connect import get_sqlite_path
 
 
 class StopStamp:
-    """Create it before the database is opened. A killed peer leaves no stamp.
+    """Create it before the database is opened. A killed SQLite peer or a replica leaves no stamp.
 
     A stamp has the size and time of the SQLite files, or else the definitions behind the views.
     """
@@ -16,6 +16,7 @@ class StopStamp:
     def __init__(self, launch: PeerLaunch) -> None:
         self._path = Path(launch.data_directory, "stopped")
         self._database_path = get_sqlite_path(launch.database_url)
+        self._outlasts_crash = self._database_path is None and launch.replica_count == 1
         self._initial_files = self._describe_files()
         self.verified_version = ""
         """The outside version that needs no comparison, or "" to keep the previous stamp."""
@@ -25,11 +26,14 @@ class StopStamp:
         return self._path.exists() and self._path.read_text() != stamp
 
     def record_verification(self, outside_version: str) -> None:
-        self._path.unlink(missing_ok=True)
         self.verified_version = outside_version
+        if self._outlasts_crash:
+            self.write_stamp()
+        else:
+            self._path.unlink(missing_ok=True)
 
     def write_stamp(self) -> None:
-        """Call this after the database is closed."""
+        """A SQLite database must be closed first."""
         if self.verified_version:
             with suppress(OSError):
                 self._path.write_text(self._describe_files() or self.verified_version.split()[0])
