@@ -11,8 +11,4 @@
 **Cost.** Two or three queries per sequence for each write that names such a table, and one more catalog query for each new SQL text.
 Not measured. Such a write gets 40001 or `unavailable` while another session locks the shared table.
 
-**Open.** A command whose word `nextval` comes only from an argument or
-a row is not checked. No fix was tried. A check of every function with `EXECUTE` could give 40001 to read-only reports.
-`test_command_from_a_parameter_passes_a_distant_key` is an expected failure.
-
 **Test.** `tests/postgresql/test_drawn_keys.py::test_indirect_draws_pass_a_distant_key`, and the tests with a drawing trigger

@@ -275,14 +275,12 @@ def test_copy_with_a_drawing_trigger_gets_a_conflict(connection, partner_key):
     assert get_result(connection, "SELECT count(*) FROM draft WHERE value = -5") == [(350,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no definition has the word nextval")
 def test_command_from_a_parameter_passes_a_distant_key(connection, partner_key):
     sql = "SELECT run_query(%s) FROM generate_series(1, 350)"
     assert (partner_key,) not in connection.execute(sql, ["SELECT nextval('item_id_seq')"]).fetchall()
 
 
-@pytest.mark.xfail(reason="only the draws of the statement itself are checked")
-def test_http_command_from_a_parameter_passes_a_distant_key(cluster, partner_key):
+def test_computed_http_command_passes_a_distant_key(cluster, partner_key):
     sql = "SELECT run_query('SELECT next' || 'val(''item_id' || '_seq'')') FROM generate_series(1, 350)"
     rows = cluster.commit_transaction("a", sql)["results"][0]["rows"]
     assert len({key for (key,) in rows} - {partner_key}) == 350

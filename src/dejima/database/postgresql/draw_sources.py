@@ -6,6 +6,7 @@ from typing import Any
 
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.schema import MemberSchema
+from dejima.database.postgresql.sessions.role_code import DYNAMIC_PATTERN
 
 _VERSION_SQL = "SELECT (SELECT max(oid) FROM pg_trigger), (SELECT max(oid) FROM pg_attrdef)"
 _TABLE_CALLS_SQL = """SELECT relname, name, sequence_oid::bigint, coalesce(root, table_oid)::bigint FROM (
@@ -65,7 +66,11 @@ class DrawSources:
                 if sequence_oid in self._sequence_oids and table_oid not in self._table_oids:
                     calls.setdefault(table, set()).add(name)
 
+        key_names = {name for _, name, oid, _ in self._rows if oid and oid in self._sequence_oids}
+
         def is_draw(word: str) -> bool:
+            if key_names and DYNAMIC_PATTERN.fullmatch(word):
+                return True
             return word in sequence_names or "nextval" in word.lower()  # A string may be dynamic SQL.
 
         @cache  # Lazy, because the texts of all names have quadratic length.
@@ -74,6 +79,8 @@ class DrawSources:
             words = self._find_names([name], {})
             if is_written or not words.isdisjoint(_WRITE_WORDS):
                 words = self._find_names(words, calls)
+            if any(map(DYNAMIC_PATTERN.fullmatch, words)):
+                words |= key_names  # An argument or a row may supply the command.
             return " ".join(words).lower() if any(map(is_draw, words)) else ""
 
         code_names = set(code_names)
