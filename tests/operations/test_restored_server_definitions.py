@@ -27,6 +27,7 @@ INSTRUCTIONS = [
     "run: CREATE OR REPLACE FUNCTION public.check_row",
     "run: CREATE OR REPLACE VIEW public.visible",
 ]
+TRIP_SQL = "CREATE TABLE trip (id int PRIMARY KEY, fare int) PARTITION BY RANGE (id);"
 INSERT_DRIVER = "INSERT INTO driver VALUES (1, 'a')"
 
 
@@ -174,3 +175,99 @@ def test_restore_keeps_the_direct_removal_of_a_migrations_trigger(cluster, tmp_p
         cluster.start_node("a")
 
     assert cluster.query_database("a", "SELECT 1 FROM pg_trigger WHERE tgname = 'check_insert'") == []
+
+
+def run_direct_sql(cluster, sql):
+    with cluster.connect_database("a") as direct:
+        direct.execute(sql)
+
+
+@pytest.mark.xfail(strict=True, reason="comparison")
+def test_replay_stops_at_changed_grouping_and_qualifiers(cluster, tmp_path):
+    function_sql = FUNCTION_SQL.format("new.name = lower({}.name); RETURN new")
+    run_migration(cluster, VIEW_SQL.format("id > 0 AND id < 9 OR id < 99") + function_sql.format("old"))
+    cluster.stop_node("a")
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    run_direct_sql(cluster, VIEW_SQL.format("id > 0 AND (id < 9 OR id < 99)") + function_sql.format("new"))
+    cluster.start_node("a")
+    cluster.commit_when_available("a", INSERT_DRIVER)
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    with pytest.raises(DejimaError, match=r"(?s)FUNCTION public\.check_row.*VIEW public\.visible"):
+        cluster.start_node("a")
+
+
+@pytest.mark.xfail(strict=True, reason="comparison")
+def test_replay_accepts_casts_that_a_dump_rewrites(cluster, tmp_path):
+    condition = "rank = ANY (ARRAY['1', '2']::text[]::smallint[])"
+    run_migration(
+        cluster,
+        f"""ALTER TABLE driver ADD rank smallint CHECK ({condition}), ADD EXCLUDE (name WITH =)
+            WHERE (rank BETWEEN 0 AND 9 AND id > 0),
+            ADD ranks smallint[] DEFAULT ARRAY['1']::text[]::smallint[];
+        CREATE UNIQUE INDEX ON driver (rank) WHERE name IN ('a', 'b');
+        CREATE TRIGGER check_rank BEFORE INSERT ON driver FOR EACH ROW WHEN (new.{condition})
+            EXECUTE FUNCTION check_row()""",
+    )
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    run_migration(
+        cluster, "ALTER TABLE driver RENAME rank TO grade; ALTER TABLE driver RENAME ranks TO grades"
+    )
+    cluster.commit_when_available("a", INSERT_DRIVER)
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT name, grade FROM driver") == [("a", None)]
+
+
+@pytest.mark.xfail(strict=True, reason="comparison")
+def test_replay_accepts_a_concurrently_detached_partition(cluster, tmp_path):
+    run_migration(cluster, f"{TRIP_SQL} CREATE TABLE trip_1 PARTITION OF trip FOR VALUES FROM (0) TO (9)")
+    cluster.commit_when_available("a", "INSERT INTO trip VALUES (1, 1)")
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    run_direct_sql(cluster, "ALTER TABLE trip DETACH PARTITION trip_1 CONCURRENTLY")
+    cluster.commit_when_available("a", INSERT_DRIVER)
+    cluster.stop_node("a")
+    cluster.start_node("a")
+    cluster.commit_when_available("a", "INSERT INTO trip_1 VALUES (2, 1)")
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT id FROM trip_1 ORDER BY id") == [(1,), (2,)]
+
+
+@pytest.mark.xfail(strict=True, reason="unlogged")
+def test_replay_drops_and_replaces_the_constraints_of_a_partition(cluster, tmp_path):
+    run_migration(cluster, TRIP_SQL)
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    constraints = "fare NOT NULL, CONSTRAINT low CHECK (fare > 0), CONSTRAINT high CHECK (fare < 9)"
+    steps = {
+        f"CREATE TABLE trip_1 PARTITION OF trip ({constraints}, CONSTRAINT small CHECK (id < 9)) DEFAULT": 1,
+        "ALTER TABLE trip_1 RENAME CONSTRAINT small TO small_id": 1,
+        "ALTER TABLE trip_1 DROP CONSTRAINT low": 0,
+        "ALTER TABLE trip_1 DROP CONSTRAINT high, ADD CONSTRAINT high CHECK (fare < 99)": 50,
+        "ALTER TABLE trip_1 ALTER fare DROP NOT NULL": "NULL",
+    }
+    for trip_id, (sql, fare) in enumerate(steps.items()):
+        run_direct_sql(cluster, sql)
+        cluster.commit_when_available("a", f"INSERT INTO trip VALUES ({trip_id}, {fare})")
+    query = (
+        "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'trip_1'::regclass ORDER BY 1"
+    )
+    expected_constraints = cluster.query_database("a", query)
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT count(*) FROM trip") == [(len(steps),)]
+    assert cluster.query_database("a", query) == expected_constraints
