@@ -182,7 +182,6 @@ def run_direct_sql(cluster, sql):
         direct.execute(sql)
 
 
-@pytest.mark.xfail(strict=True, reason="comparison")
 def test_replay_stops_at_changed_grouping_and_qualifiers(cluster, tmp_path):
     function_sql = FUNCTION_SQL.format("new.name = lower({}.name); RETURN new")
     run_migration(cluster, VIEW_SQL.format("id > 0 AND id < 9 OR id < 99") + function_sql.format("old"))
@@ -199,7 +198,6 @@ def test_replay_stops_at_changed_grouping_and_qualifiers(cluster, tmp_path):
         cluster.start_node("a")
 
 
-@pytest.mark.xfail(strict=True, reason="comparison")
 def test_replay_accepts_casts_that_a_dump_rewrites(cluster, tmp_path):
     condition = "rank = ANY (ARRAY['1', '2']::text[]::smallint[])"
     run_migration(
@@ -225,7 +223,6 @@ def test_replay_accepts_casts_that_a_dump_rewrites(cluster, tmp_path):
     assert cluster.query_rows("a", "SELECT name, grade FROM driver") == [("a", None)]
 
 
-@pytest.mark.xfail(strict=True, reason="comparison")
 def test_replay_accepts_a_concurrently_detached_partition(cluster, tmp_path):
     run_migration(cluster, f"{TRIP_SQL} CREATE TABLE trip_1 PARTITION OF trip FOR VALUES FROM (0) TO (9)")
     cluster.commit_when_available("a", "INSERT INTO trip VALUES (1, 1)")

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from dejima.database.interface import CommitStore
 from dejima.database.managed import ManagedDatabase
-from dejima.database.postgresql.definitions import Definitions, list_instructions
+from dejima.database.postgresql.definitions import Definitions
 from dejima.database.timelines import TimelineHistory, read_history
 from dejima.sql.catalog import Table
 from dejima.sql.text import quote_name, quote_names
@@ -17,7 +17,6 @@ from dejima.sql.tokens import split_words
 
 if TYPE_CHECKING:
     from dejima.database.postgresql.database import PostgresqlDatabase
-    from dejima.database.postgresql.schema import MemberSchema
 
 MAX_DROPPED_VIEW_COUNT = 1024
 """Later histories keep their names, because a replay skips each header that no commit follows."""
@@ -38,10 +37,10 @@ def record_definitions(
     history: TimelineHistory, database: CommitStore, old_names: Collection[str], new_names: Collection[str]
 ) -> TimelineHistory:
     """Add the definitions of `database`. The names are the logged tables before and after the change."""
-    old, schema = _decode_definitions(history), _get_postgresql_schema(database)
+    old, adapter = _decode_definitions(history), _get_postgresql_adapter(database)
     new: Definitions = (
-        schema.select_logged_definitions(new_names)
-        if schema
+        adapter.schema.select_logged_definitions(new_names)
+        if adapter
         else _collect_sqlite_definitions(database, old, old_names, new_names)
     )
     if new == old:
@@ -50,9 +49,9 @@ def record_definitions(
     return replace(history, definitions=encoded, definitions_version=history.definitions_version + 1)
 
 
-def _get_postgresql_schema(database: CommitStore) -> "MemberSchema | None":
+def _get_postgresql_adapter(database: CommitStore) -> "PostgresqlDatabase | None":
     if isinstance(database, ManagedDatabase) and database.adapter.get_catalog().dialect == "postgres":
-        return cast("PostgresqlDatabase", database.adapter).schema
+        return cast("PostgresqlDatabase", database.adapter)
     return None
 
 
@@ -76,8 +75,8 @@ def list_missing_changes(
     if new_history.definitions_version <= old_history.definitions_version:
         return []
     old, new = _decode_definitions(old_history), _decode_definitions(new_history)
-    if schema := _get_postgresql_schema(database):
-        return list(list_instructions(schema.definitions, old, new))
+    if adapter := _get_postgresql_adapter(database):
+        return adapter.schema.list_missing_changes(adapter.store.connection, old, new)
     changes = []
     for table in database.list_tables():
         if (name := table.name) not in new or (name, new[name]) in old.items():

@@ -1,7 +1,8 @@
 """The definitions that direct DDL can change, and that a restored dump must have before later commits."""
 
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from functools import cache
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -33,12 +34,9 @@ FROM relation JOIN pg_index ON indrelid = oid WHERE indisunique AND indisvalid A
 UNION SELECT '{VIEW_PREFIX}' || name,
     concat('CREATE OR REPLACE VIEW ', oid::regclass, ' AS', pg_get_viewdef(oid))
 FROM relation JOIN pg_class USING (oid) WHERE relkind = 'v'"""
-_UNSTABLE_TEXT_PATTERN = re.compile(
-    r"""('[^']*')|::(?:text|bpchar|character\ varying|numeric|double\ precision|bigint|integer)
-    |(?:\b[a-z_]\w*|"[^"]*")\.|\ AS\ (?:\w+|"[^"]*")|\ NOT\ VALID$|[][()\s]""",
-    re.VERBOSE,
-)
-"""A literal, or what a dump or a newer server may print differently: casts, qualifiers, aliases, grouping."""
+_IGNORED_TEXT_PATTERN = re.compile(r"('[^']*')| NOT VALID$|\s")
+_PARTITION_BOUND_PATTERN = re.compile(r"CHECK \(+(satisfies_hash_partition\(|(.+) IS NOT NULL\) AND \(+\2)")
+"""The constraint that DETACH PARTITION CONCURRENTLY adds. A replay runs a plain DETACH, which adds none."""
 
 Definitions = Mapping[str, list[str] | None]
 
@@ -54,16 +52,29 @@ def read_definitions(session: "Session", names_by_oid: Mapping[int, str]) -> dic
     return definitions
 
 
-def list_instructions(actual: Definitions, old: Definitions, new: Definitions) -> Iterator[str]:
-    """Yield each change from `old` to `new` that `actual` lacks. Earlier releases recorded no `old`."""
+def list_instructions(
+    actual: Definitions, old: Definitions, new: Definitions, list_variants: Callable[[str, str], list[str]]
+) -> Iterator[str]:
+    """Yield each change from `old` to `new` that `actual` lacks. Earlier releases recorded no `old`.
+
+    `list_variants(name, sql)` returns `sql` and the texts that dumps turn it into.
+    """
+
+    @cache
+    def collect_texts(name: str, sql: str) -> set[str]:
+        return {_IGNORED_TEXT_PATTERN.sub(r"\1", each) for each in list_variants(name, sql)}
+
+    def has_definition(definitions: Definitions, name: str, sql: str) -> bool:
+        others = definitions.get(name) or ()
+        return sql in others or any(collect_texts(name, sql) & collect_texts(name, each) for each in others)
+
     for name in sorted(actual.keys() & new.keys()) if old else ():
-        present, previous, expected = (_index_by_text(each.get(name) or ()) for each in (actual, old, new))
         is_code = name.startswith(_CODE_PREFIX)
-        for text in sorted(expected.keys() - previous.keys() - present.keys()):
-            yield f"run: {expected[text]}" if is_code else f"add to table {name}: {expected[text]}"
-        for text in () if is_code else sorted((previous.keys() - expected.keys()) & present.keys()):
-            yield f"remove from table {name}: {present[text]}"
-
-
-def _index_by_text(statements: Iterable[str]) -> dict[str, str]:
-    return {_UNSTABLE_TEXT_PATTERN.sub(r"\1", sql): sql for sql in statements}
+        previous, expected = set(old.get(name) or ()), set(new[name] or ())
+        for sql in sorted(expected - previous):
+            is_bound = name not in old and _PARTITION_BOUND_PATTERN.match(sql)
+            if not (is_bound or has_definition(actual, name, sql) or has_definition(old, name, sql)):
+                yield f"run: {sql}" if is_code else f"add to table {name}: {sql}"
+        for sql in () if is_code else sorted(previous - expected):
+            if has_definition(actual, name, sql) and not has_definition(new, name, sql):
+                yield f"remove from table {name}: {sql}"

@@ -12,8 +12,14 @@ from psycopg.rows import kwargs_row
 from dejima.config.model import PeerConfig
 from dejima.database.postgresql import queries
 from dejima.database.postgresql.checks import can_become_false
-from dejima.database.postgresql.connection import Session
-from dejima.database.postgresql.definitions import VIEW_PREFIX, read_definitions
+from dejima.database.postgresql.connection import Connection, Session
+from dejima.database.postgresql.definition_variants import list_variants
+from dejima.database.postgresql.definitions import (
+    VIEW_PREFIX,
+    Definitions,
+    list_instructions,
+    read_definitions,
+)
 from dejima.database.postgresql.functions import AccessGraph
 from dejima.database.postgresql.origin import KEY_LENGTH, read_origin_readers
 from dejima.database.postgresql.tables import StoredTable
@@ -95,7 +101,9 @@ class MemberSchema:
         names = {oid: name for oid, name in self._names.items() if oid in roots or name in self._views}
         # A table that becomes a partition gets another key, because its image has its definitions.
         partition_names = {each.oid: f"{each.name} (a partition)" for each in self.guarded_relations}
-        self.definitions = read_definitions(session, partition_names | names)
+        keys = partition_names | names
+        self.definitions = read_definitions(session, keys)
+        self._root_sql_names = {keys[each.oid]: roots[each.root].sql_name for each in self.guarded_relations}
         deferrable = ", ".join(row.sql_name for oid in roots for row in constraints[oid] if row.condeferrable)
         self.deferred_sql = f"SET CONSTRAINTS {deferrable} IMMEDIATE" if deferrable else ""
         """Runs the deferred checks and triggers of managed tables, but not those of the capture."""
@@ -127,6 +135,15 @@ class MemberSchema:
         omitted = set(self._names.values()).difference(logged_tables)
         omitted.update(VIEW_PREFIX + name for name in self._views.keys() - self.shared_names)
         return {key: statements for key, statements in self.definitions.items() if key not in omitted}
+
+    def list_missing_changes(self, connection: Connection, old: Definitions, new: Definitions) -> list[str]:
+        """Return an instruction for each change from `old` to `new` that this schema lacks."""
+
+        def fetch_variants(name: str, sql: str) -> list[str]:
+            with connection.open_session() as session:
+                return list_variants(session, self._root_sql_names.get(name), sql)
+
+        return list(list_instructions(self.definitions, old, new, fetch_variants))
 
     def _find_view_relations(self, view_queries: list[str]) -> set[str]:
         found: set[str] = set()
