@@ -8,8 +8,8 @@ the peer was stopped, or before a migration. After the restore of an earlier dum
 **Cause.** The replay compared only columns.
 
 **Fix.** The peer records those definitions whenever it has compiled its rules. A replay stops at a recorded change that the
-database lacks, and prints it. The comparison ignores casts, parentheses, qualifiers and the names of constraints and indexes,
-because a dump or the operator's own statement may change them. It thus misses a change of only those.
+database lacks, and prints it. The comparison ignores the names of constraints and indexes, and
+[what a dump rewrites](bug-restore-compares-rewritten-definitions.md).
 
 **Option not taken.** The replay does not run the DDL, because the peer's role need not own the tables.
 

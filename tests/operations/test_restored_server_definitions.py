@@ -241,7 +241,6 @@ def test_replay_accepts_a_concurrently_detached_partition(cluster, tmp_path):
     assert cluster.query_rows("a", "SELECT id FROM trip_1 ORDER BY id") == [(1,), (2,)]
 
 
-@pytest.mark.xfail(strict=True, reason="unlogged")
 def test_replay_drops_and_replaces_the_constraints_of_a_partition(cluster, tmp_path):
     run_migration(cluster, TRIP_SQL)
     database = list_storage_parts(cluster, "a")["database"]

@@ -23,7 +23,7 @@ _BUILT_IN_CALL = " EXECUTE FUNCTION suppress_redundant_updates_trigger()"
 
 
 def list_variants(session: Session, table_sql: str | None, sql: str) -> list[str]:
-    """Return `sql` and its text after each successive dump. `table_sql` names the table that it belongs to."""
+    """Return `sql` and its text after each successive dump. `table_sql` names its table, if any."""
     variants = [sql]
     for _ in range(_MAX_PARSE_COUNT):
         try:

@@ -37,6 +37,7 @@ _DEFINITION_SQL = """SELECT coalesce(pg_get_partition_constraintdef(%(oid)s), 't
 _RELATION_SQL = """SELECT relnamespace::regnamespace::text, quote_ident(relname), relowner::regrole::text,
     (SELECT concat(' ', inhrelid, ':', xmin) FROM pg_inherits WHERE inhrelid = oid LIMIT 1)
 FROM pg_class WHERE oid = %s"""
+_OWNED_TABLE_SQL = "SELECT FROM pg_class WHERE oid = %s AND pg_has_role(relowner, 'USAGE')"
 _GUARDS_SQL = """SELECT format('DROP TRIGGER %%I ON %%s', tgname, tgrelid::regclass) FROM pg_trigger
 WHERE tgrelid = to_regclass(%s) AND tgname ~ '^dejima_'"""
 
@@ -55,6 +56,15 @@ class Addition(Struct, array_like=True):
     definitions: list[Definition] = []
 
 
+class ConstraintChange(Struct, array_like=True):
+    """The remaining CHECK and NOT NULL constraints of a partition that has lost one."""
+
+    key: NodeKey
+    definitions: list[Definition]
+    unchanged_drop_clauses: list[str]
+    """The clauses in `Node.constraints` of those that the preceding layout also has."""
+
+
 class PartitionChanges(Struct, array_like=True):
     """A stored format. The image has the rows of `additions`."""
 
@@ -62,6 +72,7 @@ class PartitionChanges(Struct, array_like=True):
     layout: Layout
     removals: list[Removal]
     additions: list[Addition]
+    constraint_changes: list[ConstraintChange] = []
 
 
 def create_commit(url: str, tables: Mapping[str, StoredTable]) -> Commit | None:
@@ -74,7 +85,8 @@ def create_commit(url: str, tables: Mapping[str, StoredTable]) -> Commit | None:
             session.execute(f"SET lock_timeout = '{_LOCK_TIMEOUT}'")
             logged = layouts.read_logged_layout(session)
             layout = layouts.read_layout(session, logged.list_root_oids())
-            if layout.list_versions() == logged.list_versions():
+            constraint_changes = list(_list_constraint_changes(session, layout, logged))
+            if layout.list_versions() == logged.list_versions() and not constraint_changes:
                 return None
             additions = _describe_additions(session, layout, logged)
             scans = [
@@ -87,7 +99,9 @@ def create_commit(url: str, tables: Mapping[str, StoredTable]) -> Commit | None:
             parts, removals = compress_parts(sources), list(_list_removals(session, layout, logged))
             if layouts.read_layout(session, logged.list_root_oids()) != layout:
                 raise StorageError("the partitions changed while they were read")
-            changes = PartitionChanges(uuid4().bytes, layout, removals, list(additions.values()))
+            changes = PartitionChanges(
+                uuid4().bytes, layout, removals, list(additions.values()), constraint_changes
+            )
             session.execute(layouts.SET_METADATA_SQL, (_LAST_IMAGE_ID, changes.image_id))
     except psycopg.Error as error:
         raise StorageError(f"reading partitions failed with SQLSTATE {error.sqlstate}") from None
@@ -124,6 +138,18 @@ def _describe_additions(session: Session, layout: Layout, logged: Layout) -> dic
     return additions
 
 
+def _list_constraint_changes(session: Session, layout: Layout, logged: Layout) -> Iterator[ConstraintChange]:
+    changed_oids = {oid for oid, _ in logged.list_constraint_ids() - layout.list_constraint_ids()}
+    logged_constraints = {node.oid: node.constraints for node in logged.nodes}
+    for key, node in layout.index_nodes().items():
+        if node.oid in changed_oids:
+            yield ConstraintChange(
+                key,
+                [each for each in read_definitions(session, node.oid) if each.kind in ("check", "column")],
+                [each[1] for each in node.constraints if each in logged_constraints[node.oid]],
+            )
+
+
 def _list_removals(session: Session, layout: Layout, logged: Layout) -> Iterator[Removal]:
     """Yield each partition before its parent. Omit one that is still attached to its detached parent."""
     removed_nodes = set(logged.subtract_layout(layout))
@@ -146,6 +172,8 @@ def install_image(url: str, image: TableImage) -> None:
             editor = _LayoutEditor(session, changes.layout)
             try:
                 editor.repeat_changes(changes)
+                for change in changes.constraint_changes:
+                    editor.replace_constraints(change)
                 for description, chunks in decompress_parts(image):
                     editor.last_sql = f"COPY {description[0]} ({description[1]})"
                     insert_rows(session, description, chunks)
@@ -190,6 +218,18 @@ class _LayoutEditor:
             self._missing_definitions += [(table, each) for each in definitions]
             if addition.key not in self._nodes:
                 self._add_partition(addition)
+
+    def replace_constraints(self, change: ConstraintChange) -> None:
+        """Skip a partition of another role, whose owner must drop a constraint that a later row violates."""
+        node = self._nodes.get(change.key)
+        if node is None or not self._session.execute(_OWNED_TABLE_SQL, (node.oid,)).rowcount:
+            return
+        for _, drop_sql in node.constraints:
+            if drop_sql not in change.unchanged_drop_clauses:
+                self._run_statement(f"ALTER TABLE {node.sql_name} {drop_sql}")
+        for each in list_missing_definitions(self._session, node.sql_name, change.definitions):
+            if (node.sql_name, each) not in self._missing_definitions:
+                self._missing_definitions.append((node.sql_name, each))
 
     def add_definitions(self) -> None:
         """Call this after inserting the rows, which may violate a constraint that is NOT VALID."""

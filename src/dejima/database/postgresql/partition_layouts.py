@@ -6,7 +6,7 @@ Other connections may attach, detach and drop partitions. That changes rows with
 import re
 from collections.abc import Collection
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, convert, msgpack
 from msgspec.structs import replace
 
 from dejima.database.postgresql.connection import Connection, Session
@@ -25,10 +25,19 @@ _TREE_SQL = """WITH RECURSIVE tree AS (
     FROM tree JOIN pg_inherits ON inhparent = tree.oid AND NOT inhdetachpending
     JOIN pg_class ON pg_class.oid = inhrelid AND relispartition)"""
 """It locks no table."""
+_CONSTRAINTS_SQL = """SELECT c.oid::bigint AS id, 'DROP CONSTRAINT ' || quote_ident(conname) AS drop_sql
+FROM pg_constraint c WHERE conrelid = tree.oid AND tree.oid <> root AND contype = 'c' AND coninhcount = 0
+UNION ALL SELECT -attnum, concat('ALTER ', quote_ident(attname), ' DROP NOT NULL') FROM pg_attribute a
+WHERE attrelid = tree.oid AND attnum > 0 AND attnotnull AND NOT (
+    SELECT attnotnull FROM pg_attribute JOIN pg_inherits ON inhparent = attrelid
+    WHERE inhrelid = tree.oid AND attname = a.attname)"""
 _NODES_SQL = f"""{_TREE_SQL.format("%s")}
-SELECT root, oid, version, path, relnamespace::regnamespace::text, quote_ident(relname)
+SELECT root, oid, version, path, relnamespace::regnamespace::text, quote_ident(relname),
+    ARRAY(SELECT ARRAY[id::text, drop_sql] FROM ({_CONSTRAINTS_SQL}) AS own ORDER BY id)
 FROM tree JOIN pg_class USING (oid) ORDER BY root, path"""
 _VERSIONS_SQL = f"{_TREE_SQL.format('$1')} SELECT root::bigint, version FROM tree"
+_CONSTRAINT_IDS_SQL = f"""{_TREE_SQL.format("$1")}
+SELECT tree.oid::bigint, id FROM tree, LATERAL ({_CONSTRAINTS_SQL}) AS own"""
 _CATALOG_ID_SQL = f"""SELECT concat(objid, ':', xmin) FROM pg_depend
 WHERE classid = 'pg_class'::regclass AND objid = '{OWN_SCHEMA}.metadata'::regclass
     AND refclassid = 'pg_namespace'::regclass"""
@@ -45,6 +54,8 @@ class Node(Struct, frozen=True, array_like=True):
     """The bounds from the root down, which identify a partition in any copy of the database."""
     schema_sql: str
     name_sql: str
+    constraints: tuple[tuple[int, str], ...] = ()
+    """An id and the ALTER TABLE clause that drops it, for each CHECK and NOT NULL that is not inherited."""
 
     @property
     def sql_name(self) -> str:
@@ -73,6 +84,9 @@ class Layout(Struct, frozen=True, array_like=True):
     def list_versions(self) -> set[tuple[int, str]]:
         return {(node.root_oid, node.version) for node in self.nodes}
 
+    def list_constraint_ids(self) -> set[tuple[int, int]]:
+        return {(node.oid, constraint_id) for node in self.nodes for constraint_id, _ in node.constraints}
+
     def subtract_layout(self, other: "Layout") -> list[Node]:
         versions = other.list_versions()
         return [node for node in self.nodes if (node.root_oid, node.version) not in versions]
@@ -84,7 +98,7 @@ def read_layout(session: Session, root_oids: Collection[int]) -> Layout:
         session.execute("SET LOCAL TimeZone = 'UTC'")
         [(catalog_id,)] = session.execute(_CATALOG_ID_SQL)
         rows = session.execute(_NODES_SQL, (list(root_oids),)).fetchall()
-    return Layout(catalog_id, tuple(replace(Node(*row), path=tuple(row[3])) for row in rows))
+    return Layout(catalog_id, convert(rows, tuple[Node, ...], strict=False))
 
 
 def read_logged_layout(session: Session) -> Layout:
@@ -99,8 +113,11 @@ def store_logged_layout(session: Session, layout: Layout) -> None:
 def has_unlogged_changes(connection: Connection) -> bool:
     for (encoded,) in connection.fetch_rows(METADATA_SQL.format(LOGGED_LAYOUT)):
         logged = msgpack.decode(encoded, type=Layout)
-        root_oids = ",".join(map(str, logged.list_root_oids()))
-        return set(connection.fetch_rows(_VERSIONS_SQL, f"{{{root_oids}}}")) != logged.list_versions()
+        root_oids = "{" + ",".join(map(str, logged.list_root_oids())) + "}"
+        if set(connection.fetch_rows(_VERSIONS_SQL, root_oids)) != logged.list_versions():
+            return True
+        if constraint_ids := logged.list_constraint_ids():
+            return not constraint_ids.issubset(connection.fetch_rows(_CONSTRAINT_IDS_SQL, root_oids))
     return False
 
 
