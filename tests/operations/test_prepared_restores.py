@@ -1,5 +1,6 @@
 """A restored PostgreSQL server holds a prepared transaction whose commit is in a gap of the log."""
 
+import shutil
 from contextlib import suppress
 from pathlib import Path
 
@@ -14,13 +15,18 @@ PREPARED_QUERY = "SELECT gid FROM pg_prepared_xacts"
 
 
 @pytest.fixture
-def restore(servers, start_alliance):  # noqa: F811
-    """Returns the cluster, the restored server, and the contents of the removed segments by path."""
+def restore(servers, start_alliance, request):  # noqa: F811
+    """Returns the cluster, the restored server, and the contents of the removed segments by path.
+
+    The optional parameter is the number of commits before the backup.
+    """
     restored, source, url = servers
     keys = {"database": url, "feed_retention_seconds": 1, "mirror": "none", "exempt_tables": ["note"]}
     alliance = create_note_alliance("ab", **keys)
     alliance.schemas["a"] += "CREATE TABLE label (name text PRIMARY KEY);"
     cluster = start_alliance(alliance)
+    for _ in range(getattr(request, "param", 0)):
+        cluster.commit_when_available("a", "UPDATE item SET value = value + 2")
     restored.copy_from(source)
     with psycopg.connect(cluster.manifest.peers["a"].sql_url) as connection:
         connection.execute("INSERT INTO label VALUES ('in the gap')")
@@ -65,3 +71,28 @@ def test_discarding_the_log_rolls_back_the_prepared_transaction(restore, verb):
     assert run_command("peer", verb, cluster.directory, "a", "--discard-log").returncode == 0
 
     assert server.query_rows(PREPARED_QUERY) == []
+
+
+@pytest.mark.xfail(strict=True, reason="UNFIXED")
+@pytest.mark.parametrize("restore", [0, 1], indirect=True)
+def test_start_without_a_log_keeps_a_prepared_transaction(restore, tmp_path):
+    cluster, server, segments = restore
+    [prepared_row] = server.query_rows(PREPARED_QUERY)
+    for path, content in segments.items():
+        path.write_bytes(content)
+    directory = Path(cluster.manifest.nodes["a"].data_directory, "log")
+    saved_directory = shutil.move(directory, tmp_path / "saved_log")
+
+    for _ in range(2):
+        log_length = len(cluster.read_log("a"))
+        cluster.start_node("a", wait=False)
+        wait_until(lambda offset=log_length: "fenced" in str(cluster.read_log("a")[offset:]), 30)
+        cluster.stop_node("a")
+        assert server.query_rows(PREPARED_QUERY) == [prepared_row]
+
+    shutil.rmtree(directory)
+    shutil.move(saved_directory, directory)
+    cluster.start_node("a", wait=False)
+    wait_until(
+        lambda: server.query_rows("SELECT name, body FROM label, note") == [("in the gap", "unmanaged")], 30
+    )

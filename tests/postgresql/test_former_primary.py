@@ -132,3 +132,100 @@ def test_peer_without_superuser_records_its_server(start_alliance):
 
     assert is_superuser == "off"
     assert msgpack.decode(encoded, type=TimelineHistory).server_lineage
+
+
+def promote_copy(replica, source):
+    replica.copy_from(source)
+    (replica.directory / "data/standby.signal").touch()
+    replica.start()
+    replica.query_rows("SELECT pg_promote()")
+
+
+def assert_start_waits(cluster, expected_cause):
+    log_length = len(cluster.read_log("a"))
+    cluster.start_node("a", wait=False)
+
+    def find_outcome():
+        entries = cluster.read_log("a")[log_length:]
+        return next((each for each in entries if each["event"] in ("database_unavailable", "ready")), None)
+
+    assert expected_cause in str(wait_until(find_outcome, 30))
+
+
+@pytest.mark.xfail(strict=True, reason="UNFIXED")
+def test_start_prefers_a_promoted_copy_to_its_last_server(servers, start_alliance):  # noqa: F811
+    promoted, former, url = servers
+    cluster = start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"]))
+    cluster.stop_node("a")
+    promote_copy(promoted, former)
+
+    cluster.start_node("a")
+
+    insert_note(cluster)
+    assert promoted.query_rows(SELECT_WRITES) == [(0, 1)]
+
+
+@pytest.mark.xfail(strict=True, reason="UNFIXED")
+def test_start_waits_while_a_promoted_copy_lacks_commits_of_its_source(servers, start_alliance):  # noqa: F811
+    promoted, source, url = servers
+    cluster = start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"]))
+    promote_copy(promoted, source)
+    cluster.commit_when_available("a", UPDATE_ITEM)
+    insert_note(cluster)
+    cluster.stop_node("a")
+
+    assert_start_waits(cluster, "both accept writes")
+
+    promoted.stop()
+    assert cluster.query_rows(find_primary(cluster, ["a"]), SELECT_WRITES) == [(1, 1)]
+
+
+@pytest.mark.xfail(strict=True, reason="UNFIXED")
+def test_start_skips_a_former_primary_at_the_last_address(promoted_servers, start_alliance):
+    former, current, url, fail_over = promoted_servers
+    fail_over(cluster := start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"])))
+    current.stop()
+    former.port, current.port = current.port, former.port  # As if proxies had changed their targets.
+    former.start()
+    current.start()
+
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", SELECT_WRITES) == [(1, 1)]
+
+
+@pytest.mark.xfail(strict=True, reason="UNFIXED")
+def test_start_skips_a_former_primary_if_the_last_host_has_another_name(promoted_servers, start_alliance):
+    former, current, url, fail_over = promoted_servers
+    fail_over(cluster := start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"])))
+    cluster.stop_all_nodes()
+    former.start()
+    file = cluster.directory / "peers/a/peer.toml"
+    file.write_text(file.read_text().replace(f"127.0.0.1:{current.port}/", f"localhost:{current.port}/"))
+
+    cluster.start_all_nodes()
+
+    assert cluster.query_rows("a", SELECT_WRITES) == [(1, 1)]
+
+
+@pytest.fixture
+def single_host_cluster(promoted_servers, start_alliance):
+    """Peer "a" is stopped, and a physical copy from before the failover answers at its only address."""
+    former, current, _, fail_over = promoted_servers
+    cluster = start_alliance(create_note_alliance("ab", database=current.url, exempt_tables=["note"]))
+    fail_over(cluster)
+    current.stop()
+    former.port = current.port
+    former.start()
+    return cluster
+
+
+def test_physical_backup_can_be_restored_at_the_only_address(single_host_cluster):
+    single_host_cluster.start_node("a")
+
+    assert single_host_cluster.query_rows("a", SELECT_WRITES) == [(1, 0)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is identical to a restored physical backup")
+def test_start_skips_a_former_primary_at_the_only_address(single_host_cluster):
+    assert_start_waits(single_host_cluster, "is a former primary")
