@@ -18,6 +18,7 @@ Refusing two writable hosts would have stopped peers that work today, and would 
 for a last server that hangs, and a start reads the last segment again. The time is unmeasured. A physical backup from before a
 failover cannot be told from the former primary: at another listed host, it needs the lost server removed from the URL.
 
-**Limits.** The first start after an upgrade has no record. A replica whose URL lacks the recorded address takes the first writable host.
+**Limits.** The first start after an upgrade has no record.
+Later fixes changed the selection: [promoted copies](bug-start-prefers-former-primary.md) and [proxies](bug-former-primary-behind-proxy.md).
 
 **Tests.** `tests/postgresql/test_former_primary.py`, `test_start_with_a_writable_former_primary_keeps_writes`

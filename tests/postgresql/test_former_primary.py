@@ -152,7 +152,6 @@ def assert_start_waits(cluster, expected_cause):
     assert expected_cause in str(wait_until(find_outcome, 30))
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED")
 def test_start_prefers_a_promoted_copy_to_its_last_server(servers, start_alliance):  # noqa: F811
     promoted, former, url = servers
     cluster = start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"]))
@@ -165,7 +164,6 @@ def test_start_prefers_a_promoted_copy_to_its_last_server(servers, start_allianc
     assert promoted.query_rows(SELECT_WRITES) == [(0, 1)]
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED")
 def test_start_waits_while_a_promoted_copy_lacks_commits_of_its_source(servers, start_alliance):  # noqa: F811
     promoted, source, url = servers
     cluster = start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"]))
@@ -180,7 +178,6 @@ def test_start_waits_while_a_promoted_copy_lacks_commits_of_its_source(servers, 
     assert cluster.query_rows(find_primary(cluster, ["a"]), SELECT_WRITES) == [(1, 1)]
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED")
 def test_start_skips_a_former_primary_at_the_last_address(promoted_servers, start_alliance):
     former, current, url, fail_over = promoted_servers
     fail_over(cluster := start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"])))
@@ -194,7 +191,6 @@ def test_start_skips_a_former_primary_at_the_last_address(promoted_servers, star
     assert cluster.query_rows("a", SELECT_WRITES) == [(1, 1)]
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED")
 def test_start_skips_a_former_primary_if_the_last_host_has_another_name(promoted_servers, start_alliance):
     former, current, url, fail_over = promoted_servers
     fail_over(cluster := start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"])))
