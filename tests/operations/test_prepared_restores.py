@@ -73,7 +73,6 @@ def test_discarding_the_log_rolls_back_the_prepared_transaction(restore, verb):
     assert server.query_rows(PREPARED_QUERY) == []
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED")
 @pytest.mark.parametrize("restore", [0, 1], indirect=True)
 def test_start_without_a_log_keeps_a_prepared_transaction(restore, tmp_path):
     cluster, server, segments = restore

@@ -22,7 +22,7 @@ from dejima.database.timelines import TimelineHistory, read_history, write_histo
 from dejima.database.unlogged_tables import read_unlogged_tables, update_unlogged_tables
 from dejima.errors import ConfigurationError, DatabaseUnavailableError, LogGapError
 from dejima.protocol.records import LogHeader, Record
-from dejima.protocol.recovery import RecoveredState
+from dejima.protocol.recovery import RecoveredState, recover_state
 from dejima.protocol.upgrade import upgrade_peer_state
 from dejima.replication.archive_repair import MAX_REPAIR_INTERVAL_SECONDS, RemoteArchive, exchange_segments
 from dejima.replication.mirror_link import MirrorReplicator
@@ -233,6 +233,8 @@ class PeerStorage:
                     self.check_resolved(transaction_ids)
                 if transaction_ids and not accepts_gap:
                     check_continuity(copy, database.position)
+                    if self._is_log_incomplete(database.position):
+                        transaction_ids.clear()
                 if self._ends_other_writers and not transaction_ids <= self._unknown_prepared_ids:
                     self._unknown_prepared_ids = transaction_ids
                     raise DatabaseUnavailableError(
@@ -241,6 +243,12 @@ class PeerStorage:
                 adapter.discard_prepared(transaction_ids)
             cleanup.pop_all()
         return database
+
+    def _is_log_incomplete(self, database_position: int) -> bool:
+        """Return whether the log is empty, fenced or stale, so that it may lack a transaction's commit."""
+        state = recover_state(read_current_records(self.local))
+        identity = state.identity
+        return not identity.boot or bool(identity.fence_reason) or state.position < database_position
 
     def check_resolved(self, transaction_ids: set[str]) -> None:
         """Raise `DejimaError` if the open PostgreSQL database holds one of `transaction_ids` as prepared."""
