@@ -3,14 +3,12 @@
 from contextlib import suppress
 
 import psycopg
-import pytest
 
 from tests.postgresql.test_server_selection import SELECT_WRITES, UPDATE_ITEM, servers  # noqa: F401
 from tests.support.clusters import run_command, wait_until
 from tests.support.replicas import REPLICAS, create_replicated_alliance, find_primary, wait_until_in_sync
 
 
-@pytest.mark.xfail(strict=True, reason="UNFIXED")
 def test_promoted_standby_accepts_logins_after_a_server_restart(servers, start_alliance):  # noqa: F811
     _, server, _ = servers
     cluster = start_alliance(create_replicated_alliance(1, database=server.url, min_log_copies=1))

@@ -123,10 +123,6 @@ class SessionDatabase:
         )
         self.drawn_keys = DrawnKeyChecker(store.sequences, pool)
         self.deferred_sql = schema.deferred_sql
-        self.server_check_call = wire.build_call(
-            b"SELECT WHERE pg_try_advisory_xact_lock_shared(%d)" % store.session_key
-        )
-        """Returns a row unless the backend is on the writer's server, which is known to have all commits."""
         self.is_closed = False
         self._set_endpoint(store.connection)
         self._endpoint_connection = store.connection
@@ -141,6 +137,11 @@ class SessionDatabase:
         self.classifier_version = object()
         """Is replaced whenever `classify_statement` may give other results."""
         self.refresh_definitions()
+
+    @property
+    def server_check_call(self) -> bytes:
+        """Returns a row unless the backend is on the writer's server, which is known to have all commits."""
+        return wire.build_call(b"SELECT WHERE pg_try_advisory_xact_lock_shared(%d)" % self._store.session_key)
 
     def _set_endpoint(self, connection: Connection) -> None:
         self._endpoint, self._is_endpoint_refused = Endpoint(connection.libpq), False
