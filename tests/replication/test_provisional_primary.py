@@ -83,13 +83,7 @@ def test_replicas_agree_although_a_restarted_witness_missed_the_last_change(repl
         ("primary", False),
         ("primary", True),
         ("other", False),
-        pytest.param(
-            "other",
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="an idle primary starts no provisional election"
-            ),
-        ),
+        ("other", True),
     ],
 )
 def test_replicas_agree_although_a_running_witness_missed_the_last_change(replica_name, is_idle):

@@ -271,7 +271,9 @@ class Primary(Replicator[StandbyLink]):
 
     def _needs_provisional_election(self) -> bool:
         is_possible = self._allows_provisional_election()
-        return is_possible and not self.is_available and all(link.is_following for link in self.links)
+        # An idle primary starts no round, so it stays available while a standby waits for the witnesses.
+        is_blocked = not (self.is_available and all(link.is_authorized for link in self._required))
+        return is_possible and is_blocked and all(link.is_following for link in self.links)
 
     def _allows_provisional_election(self) -> bool:
         base = self._register.get_unconfirmed_configuration()

@@ -19,6 +19,8 @@ class StandbyLink(LogLink):
         self.index = index
         self.client = client
         self.is_following = False
+        self.is_authorized = False
+        """`Primary.authorize_repair` has returned for the current connection."""
         self.has_log = False
         """The standby has the log with which this primary took over."""
         self.is_waiting_for_database = False
@@ -37,6 +39,7 @@ class StandbyLink(LogLink):
         self.connection_count += 1
         self._primary.review_standbys()
         await self._primary.authorize_repair(self, state)
+        self.is_authorized = True
 
     async def _copy_database(self) -> None:
         self.has_log = self.is_waiting_for_database = True
@@ -53,5 +56,5 @@ class StandbyLink(LogLink):
     def _handle_failure(self, cause: str) -> None:
         if cause != self.failure:
             logger.warning("standby_unavailable", extra={"cause": cause})
-        self.failure, self.is_following = cause, False
+        self.failure, self.is_following, self.is_authorized = cause, False, False
         self._primary.review_standbys()
