@@ -1,18 +1,26 @@
 """A promoted standby serves with the credentials that it has loaded, whatever their files contain by then."""
 
+import subprocess
+
 import pytest
 
 from tests.support.alliances import create_note_alliance
+from tests.support.clusters import wait_until
 from tests.support.replicas import INCREMENT, REPLICAS, find_primary, wait_until_in_sync
+
+
+def start_with_standby(start_alliance, http_workers=0):
+    alliance = create_note_alliance("ab", client_certificate_file="node.pem", http_workers=http_workers)
+    cluster = start_alliance(alliance, deployed=True)
+    cluster.alliance.peers["a"]["min_log_copies"] = 1
+    cluster.add_standbys("a", 1)
+    assert wait_until_in_sync(cluster, REPLICAS[:2]) == "a"
+    return cluster
 
 
 @pytest.mark.parametrize("http_workers", [0, 1])
 def test_standby_is_promoted_after_a_failed_reload(start_alliance, http_workers):
-    alliance = create_note_alliance("ab", client_certificate_file="node.pem", http_workers=http_workers)
-    cluster, standby = start_alliance(alliance, deployed=True), REPLICAS[1]
-    cluster.alliance.peers["a"]["min_log_copies"] = 1
-    cluster.add_standbys("a", 1)
-    assert wait_until_in_sync(cluster, REPLICAS[:2]) == "a"
+    cluster, standby = start_with_standby(start_alliance, http_workers), REPLICAS[1]
     credentials_file = cluster.directory / standby / "peers/a/node.pem"
     content = credentials_file.read_text()
     credentials_file.write_text(content.replace("CERTIFICATE", "INVALID"))
@@ -23,3 +31,34 @@ def test_standby_is_promoted_after_a_failed_reload(start_alliance, http_workers)
     cluster.commit_when_available(find_primary(cluster, [standby]), INCREMENT.format(1))
     credentials_file.write_text(content)
     assert cluster.reload_node(standby) == "credentials_reloaded"
+
+
+@pytest.mark.xfail(strict=True, reason="the promotion reads the file")
+def test_promoted_standby_reports_the_expiry_of_its_loaded_certificate(start_alliance):
+    cluster, standby = start_with_standby(start_alliance), REPLICAS[1]
+    expected = cluster.get_status("a")["certificate_expiry_time"]
+    command = "openssl req -x509 -newkey rsa -nodes -days 1 -subj /CN=a -keyout new.key -out node.pem"
+    subprocess.run(command.split(), cwd=cluster.directory / standby / "peers/a", check=True)
+    assert cluster.reload_node(standby) == "reload_failed"
+
+    cluster.kill_node("a")
+
+    assert cluster.get_status(find_primary(cluster, [standby]))["certificate_expiry_time"] == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the restart reads the edited files")
+def test_demoted_primary_becomes_a_standby_after_a_failed_reload(start_alliance):
+    cluster = start_with_standby(start_alliance)
+    (cluster.directory / "a/peers/a/node.pem").write_text("invalid")
+    assert cluster.reload_node("a") == "reload_failed"
+
+    def count_starts():
+        return sum(entry["event"] == "started" for entry in cluster.read_log("a"))
+
+    start_count = count_starts()
+    cluster.pause_node("a")
+    find_primary(cluster, REPLICAS[1:2])
+    cluster.resume_node("a")
+
+    wait_until(lambda: not cluster.is_running("a") or count_starts() > start_count)
+    assert cluster.is_running("a")

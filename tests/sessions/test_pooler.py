@@ -1,10 +1,13 @@
 """Member a reaches its server through PgBouncer in session mode."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import psycopg
 import pytest
 
+from dejima.database.postgresql.connection import Connection
+from dejima.errors import DatabaseUnavailableError
 from tests.sessions.member import create_session_alliance, get_result, get_values, pause_witnesses
 from tests.support.clusters import wait_until
 from tests.support.poolers import run_pooler
@@ -105,3 +108,14 @@ def test_database_role_logs_in(cluster, connect):
         administrator.execute(f"REVOKE TEMP ON DATABASE {administrator.info.dbname} FROM PUBLIC")
     connection = connect(user="pooled_clerk", password="password")
     assert get_result(connection, "SELECT current_user::text") == [("pooled_clerk",)]
+
+
+@pytest.mark.xfail(strict=True, reason="the first query has no timeout")
+def test_connection_fails_if_the_pool_is_full(create_postgresql_database):
+    def check_timeout(elapsed_seconds):
+        assert elapsed_seconds < 10
+
+    with run_pooler(create_postgresql_database(), pool_size=1) as url:
+        with closing(Connection(url)), pytest.raises(DatabaseUnavailableError, match="has not answered"):
+            Connection(url, on_wait=check_timeout)
+        Connection(url).close()

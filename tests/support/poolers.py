@@ -14,7 +14,7 @@ from tests.support.clusters import wait_until
 
 
 @contextmanager
-def run_pooler(url, **passwords):
+def run_pooler(url, pool_size=100, **passwords):
     """Yield a URL that leads to `url` through a new pooler. `passwords` are those of further roles."""
     server, [port] = urlsplit(url), allocate_ports(1)
 
@@ -28,8 +28,8 @@ def run_pooler(url, **passwords):
         users_file.write_text("".join(f'"{user}" "{password}"\n' for user, password in passwords.items()))
         settings_file.write_text(
             f"[databases]\n* = host={server.hostname} port={server.port}\n[pgbouncer]\n"
-            f"listen_addr = {LOOPBACK}\nlisten_port = {port}\nunix_socket_dir =\ndefault_pool_size = 100\n"
-            f"auth_type = scram-sha-256\nauth_file = {users_file}\n"
+            f"listen_addr = {LOOPBACK}\nlisten_port = {port}\nunix_socket_dir =\n"
+            f"default_pool_size = {pool_size}\nauth_type = scram-sha-256\nauth_file = {users_file}\n"
         )
         user = "nobody" if os.geteuid() == 0 else None  # PgBouncer refuses to run as root.
         for path in (directory, users_file, settings_file) if user else ():
