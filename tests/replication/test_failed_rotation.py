@@ -33,7 +33,6 @@ def test_standby_is_promoted_after_a_failed_reload(start_alliance, http_workers)
     assert cluster.reload_node(standby) == "credentials_reloaded"
 
 
-@pytest.mark.xfail(strict=True, reason="the promotion reads the file")
 def test_promoted_standby_reports_the_expiry_of_its_loaded_certificate(start_alliance):
     cluster, standby = start_with_standby(start_alliance), REPLICAS[1]
     expected = cluster.get_status("a")["certificate_expiry_time"]

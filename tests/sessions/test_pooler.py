@@ -110,7 +110,6 @@ def test_database_role_logs_in(cluster, connect):
     assert get_result(connection, "SELECT current_user::text") == [("pooled_clerk",)]
 
 
-@pytest.mark.xfail(strict=True, reason="the first query has no timeout")
 def test_connection_fails_if_the_pool_is_full(create_postgresql_database):
     def check_timeout(elapsed_seconds):
         assert elapsed_seconds < 10

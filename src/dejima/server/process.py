@@ -115,7 +115,8 @@ class NodeProcess:
             from dejima.certificates import get_expiry_time
 
             with suppress(OSError, ValueError):  # The client ports report an unusable file.
-                self._client_expiry_time = get_expiry_time(Path(launch.client_certificate_file).read_bytes())
+                path = Path(self.client_key_copy or launch.client_certificate_file)
+                self._client_expiry_time = get_expiry_time(path.read_bytes())
 
     def _check_certificate_expiry(self) -> None:
         """Witnesses and mirrors have no status or metrics, so every node also logs this."""

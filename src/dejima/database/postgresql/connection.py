@@ -232,7 +232,8 @@ class Connection:
         self.server = ServerIdentity(info.host, info.hostaddr, self.libpq.port.decode())
         with ExitStack() as cleanup:
             cleanup.callback(self.close)
-            self.change_settings({**_SESSION_SETTINGS, **(settings or {})})
+            with self.limit_round_trips():  # A full pooler accepts the login and queues the first query.
+                self.change_settings({**_SESSION_SETTINGS, **(settings or {})})
             self.backend_pid = int(self._fetch_text(BACKEND_PID_SQL))
             with suppress(ServerError):  # As during recovery.
                 self.server = self.server._replace(timeline=self._fetch_text(_TIMELINE_SQL))
