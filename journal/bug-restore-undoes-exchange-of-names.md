@@ -13,6 +13,10 @@ partitions.
 partition's own constraints and triggers, are compared like other definitions. A column that is dropped and added again with
 the same type and default, as the last one, still leaves no trace.
 
+**Follow-up.** An independent tester (a model), keys and restores, found two gaps. A new partition with a former one's name stopped the
+replay; a partition is now identified by its name and its bound. The other is open, and no fix was tried: the replay exchanges only the
+rows, so views, identity sequences and partitions stay with the other table. `tests/operations/test_restored_renames.py` has both.
+
 **Cost.** One image of each table that was renamed directly. A replay also stops at a directly changed default. Not measured.
 
 **Test.** `tests/operations/test_restored_server_definitions.py`, `tests/operations/test_restored_definitions.py`

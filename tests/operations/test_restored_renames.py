@@ -33,7 +33,6 @@ def restore_after(start_alliance, tmp_path):
     return restore_dump
 
 
-@pytest.mark.xfail(strict=True, reason="the name of a partition identifies it")
 def test_new_partition_with_a_former_name_needs_no_operator(restore_after):
     cluster = restore_after("""ALTER TABLE ride_current RENAME TO ride_old;
         CREATE TABLE ride_current PARTITION OF ride (CHECK (id >= 10)) FOR VALUES FROM (10) TO (20)""")

@@ -32,6 +32,7 @@ SELECT oid, root, relkind, relname, nspname, format('%I.%I', nspname, relname) A
     CASE nspname WHEN 'public' THEN relname::text ELSE nspname || '.' || relname END AS name,
     pg_table_is_visible(oid) AS is_visible, CASE relkind WHEN 'v' THEN pg_get_viewdef(oid) END AS view_sql,
     pg_has_role(relowner, 'USAGE') AS is_owned,
+    (SELECT pg_get_expr(relpartbound, 0) FROM pg_class WHERE oid = r.oid) AS bound_sql,
     EXISTS (SELECT FROM pg_trigger WHERE tgrelid = r.oid AND tgname ~ '^dejima_') AS is_guarded,
     CASE WHEN relkind = 'f' THEN 'has a foreign partition'
         WHEN relpersistence = 'u' THEN 'is unlogged'

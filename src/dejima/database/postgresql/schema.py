@@ -100,7 +100,7 @@ class MemberSchema:
         """The relations that the views of shares name, also through other views."""
         names = {oid: name for oid, name in self._names.items() if oid in roots or name in self._views}
         # A table that becomes a partition gets another key, because its image has its definitions.
-        partition_names = {each.oid: f"{each.name} (a partition)" for each in self.guarded_relations}
+        partition_names = {each.oid: f"{each.name} ({each.bound_sql})" for each in self.guarded_relations}
         keys = partition_names | names
         self.definitions = read_definitions(session, keys)
         self._root_sql_names = {keys[each.oid]: roots[each.root].sql_name for each in self.guarded_relations}
