@@ -8,7 +8,8 @@ from tests.support.storage import list_storage_parts
 
 SCHEMA = """CREATE TABLE ride (id int PRIMARY KEY) PARTITION BY RANGE (id);
 CREATE TABLE ride_current PARTITION OF ride (CHECK (id < 10)) FOR VALUES FROM (0) TO (10);
-CREATE TABLE draft (LIKE note INCLUDING ALL); INSERT INTO draft VALUES (1); CREATE VIEW drafts AS TABLE draft;"""
+CREATE TABLE draft (LIKE note INCLUDING ALL); INSERT INTO draft VALUES (1);
+CREATE VIEW drafts AS TABLE draft;"""
 
 
 @pytest.fixture
