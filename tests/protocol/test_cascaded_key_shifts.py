@@ -1,5 +1,8 @@
 """A key shift commits if it cascades into shared rows."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
@@ -20,8 +23,8 @@ SHIFT = "UPDATE ride SET id = -id; UPDATE ride SET id = {} - id"
 DELETION = "DELETE FROM leg WHERE id = 1; DELETE FROM ride WHERE id = 1"
 
 
-def assert_peers_agree(sql, schema, tables=tuple(KEYS), amends=()):
-    """Commit `sql` at a, and compare all columns with those at b."""
+def assert_peers_agree(sql, schema, tables=tuple(KEYS), amends=(), may_reject=False):
+    """Commit `sql` at a, and compare all columns of both peers with those of plain SQLite."""
     names = {f"group{index}": table for index, table in enumerate(tables)}
     groups = {name: Group(("a", "b"), {"entry": SharedTable(KEYS[names[name]], COLUMNS)}) for name in names}
     alliance = Alliance("test", dict.fromkeys("ab", "main"), {"main": ("w1", "w2", "w3")}, groups)
@@ -35,10 +38,17 @@ def assert_peers_agree(sql, schema, tables=tuple(KEYS), amends=()):
 
     transaction = scenario.submit_transaction("a", *map(SqlAction, sql.split(";")))
 
-    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    status = scenario.wait_for_status(transaction)
+    assert status is Status.COMMITTED or (may_reject and status is Status.REJECTED)
     scenario.heal_and_check()
-    for query in (f"SELECT * FROM {table} ORDER BY id, n" for table in tables):
-        assert scenario.select_rows("b", query) == scenario.select_rows("a", query)
+    queries = [f"SELECT * FROM {table} ORDER BY id, n" for table in tables]
+    with closing(sqlite3.connect(":memory:")) as model:
+        model.executescript(
+            f"PRAGMA foreign_keys = ON; {schema}; {sql if status is Status.COMMITTED else ''}"
+        )
+        expected = {query: model.execute(query).fetchall() for query in queries}
+    for query in queries:
+        assert scenario.select_rows("b", query) == scenario.select_rows("a", query) == expected[query]
 
 
 @pytest.mark.parametrize("amends", [(), ("x",)])
@@ -55,3 +65,30 @@ def test_parent_and_child_keep_their_private_data(sql, on_delete, tables, amends
 @pytest.mark.xfail(strict=True, reason="A later move cascades into the reference that an earlier one has set")
 def test_key_shift_of_rows_that_reference_each_other_commits():
     assert_peers_agree(SHIFT.format(1), SCHEMA.format(on_delete="CASCADE") + "UPDATE ride SET n = 1;")
+
+
+@pytest.mark.parametrize("amends", [(), ("x",)])
+@pytest.mark.parametrize("tables", [("ride", "leg"), ("leg", "ride")])
+@pytest.mark.parametrize("setup", ["", "ALTER TABLE leg DROP secret;"])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "UPDATE ride SET id = 7 WHERE id = 1; DELETE FROM leg",
+        "UPDATE ride SET id = 7 WHERE id = 1; UPDATE leg SET n = 2",
+        "UPDATE ride SET id = 7 WHERE id = 1; UPDATE leg SET id = 2",
+        f"{SHIFT.format(1)}; DELETE FROM leg",
+    ],
+)
+def test_child_is_deleted_or_moved_after_a_cascade(sql, setup, tables, amends, request):
+    if "DELETE" in sql:
+        reason = "The origin refuses the child's move that the parent's group alone causes"
+        request.applymarker(pytest.mark.xfail(strict=True, reason=reason))
+    schema = SCHEMA.format(on_delete="CASCADE") + "DELETE FROM leg WHERE id + n > 2;" + setup
+    assert_peers_agree(sql, schema, tables, amends)
+
+
+@pytest.mark.parametrize("amends", [(), ("x",)])
+@pytest.mark.parametrize("sql", ["UPDATE ride SET id = 7 WHERE id = 1", SHIFT.format(1)])
+def test_deleted_child_does_not_return_through_another_group(sql, amends):
+    schema = SCHEMA.format(on_delete="CASCADE") + "ALTER TABLE leg DROP secret;"
+    assert_peers_agree(f"{sql}; DELETE FROM leg", schema, amends=amends, may_reject=True)

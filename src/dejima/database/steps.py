@@ -18,6 +18,7 @@ from dejima.database import refusals
 from dejima.database.amendments.steps import AmendedStepRunner
 from dejima.database.amendments.versions import has_amendment
 from dejima.database.backend import Operation
+from dejima.database.cascaded_rows import check_cascaded_rows, check_returned_moves, run_cascading_putbacks
 from dejima.database.chunks import MAX_INLINE_BYTES
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
@@ -198,6 +199,10 @@ class StepRunner:
                     requests, changes, operations
                 )
         if markers:
+            if is_origin:
+                check_returned_moves(markers, changes, operations[len(result.client_operations) :])
+            elif not has_amendment(step.incoming):
+                check_cascaded_rows(requests, changes)
             check_key_updates(requests, markers, changes, self.views.values())
         if self._request_programs and len(requests) > 1:
             self._check_overlapped_requests(step, requests, operations[len(result.client_operations) :])
@@ -286,11 +291,10 @@ class StepRunner:
             new_requests = postpone_covered_requests(new_requests)
         if markers:
             applied = {} if is_unchanged else self._compute_changes(start)
-            new_requests, later_requests = plan_key_updates(new_requests, markers, applied)
-            if later_requests:
-                run_putbacks(new_requests, self._executor, self._backend.operations[start:])
-                new_requests = later_requests
-        run_putbacks(new_requests, self._executor, self._backend.operations[start:])
+            for stage in filter(None, plan_key_updates(new_requests, markers, applied)):
+                run_cascading_putbacks(stage, self._executor, start, lambda: self._compute_changes(start))
+        else:
+            run_putbacks(new_requests, self._executor, self._backend.operations[start:])
         self._backend.run_deferred_triggers()
 
     def _check_remaining_preconditions(

@@ -24,6 +24,7 @@ from dejima.database.amendments.versions import (
     encode_version,
 )
 from dejima.database.amendments.writes import Write, find_deferred_rows, find_disjoint_views, list_assignments
+from dejima.database.cascaded_rows import run_cascading_putbacks
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
 from dejima.database.interface import Step
@@ -238,11 +239,10 @@ class RoundRunner:
                 for view, pairs in groupby(targets, lambda pair: pair[0].view)
             ]
             if requests:
-                earlier = self._backend.operations[self._start :]
                 deletions = (
                     self._list_child_deletions(shifting_view, writes, markers) if shifting_view else []
                 )
-                run_putbacks(deletions + combine_key_updates(requests, markers), self._executor, earlier)
+                self._run_putbacks(deletions + combine_key_updates(requests, markers))
                 self._backend.run_deferred_triggers()
                 self._follow_writes(author)
             for row, target in _interleave_events(targets):
@@ -253,6 +253,16 @@ class RoundRunner:
         for row, expected in missing_rows:  # A default from another view's insertion is no amendment.
             if row.current and any(self._list_deviations(row, expected)):
                 raise build_mismatch_error(row.view, row.current, expected)
+
+    def _run_putbacks(self, requests: list[Request]) -> None:
+        def compute_changes() -> ViewChanges:
+            self._executor.lock_operations(self._start)
+            return self._maintainer.compute_changes(self._backend.operations[self._start :])
+
+        if self.markers:
+            run_cascading_putbacks(requests, self._executor, self._start, compute_changes)
+        else:
+            run_putbacks(requests, self._executor, self._backend.operations[self._start :])
 
     def _build_target(
         self, row: SharedRow, image: Row | None, version: RowVersion, indexes: Sequence[int]
