@@ -1,5 +1,6 @@
 """Relates the keys of a resynchronizing peer's views to base rows, which several views may show."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -27,6 +28,8 @@ class BaseRows:
     """The old keys of all planned key updates."""
     reserved_ids: set[RowId] = field(default_factory=set)
     """The old and new keys of the updates that no group has repeated yet."""
+    new_keys: dict[ViewName, dict[Row, Row]] = field(default_factory=dict)
+    """By view and old key, the new key of each planned key update."""
 
     @cached_property
     def _sources(self) -> dict[ViewName, ColumnSources]:
@@ -41,6 +44,38 @@ class BaseRows:
         tables = dict(self._sources[view].row_clauses)
         others = (sources for name, sources in self._sources.items() if name != view)
         return any(table in tables for sources in others for table, _ in sources.row_clauses)
+
+    def list_displaced_keys(self, view: ViewName) -> list[Row]:
+        """Return the old keys of the planned updates whose rows a cascade would move to a third key."""
+        new_keys = self.new_keys.get(view, {})
+        cascaded_keys = {key: list(key) for key in new_keys}
+        for parent, parent_keys in self.new_keys.items():
+            for indexes in self._iterate_cascades(view, parent):
+                moves = {tuple(old[n] for n in indexes.values()): new for old, new in parent_keys.items()}
+                for key, cascaded_key in cascaded_keys.items():
+                    if parent_key := moves.get(tuple(key[index] for index in indexes)):
+                        for index, parent_index in indexes.items():
+                            cascaded_key[index] = parent_key[parent_index]
+        return [key for key, each in cascaded_keys.items() if tuple(each) not in (key, new_keys[key])]
+
+    def _iterate_cascades(self, view: ViewName, parent: ViewName) -> Iterator[dict[int, int]]:
+        """Yield for each ON UPDATE CASCADE the key indexes of `parent` by those of `view`."""
+        indexes, parent_indexes = self._map_key_indexes(view), self._map_key_indexes(parent)
+        for table in sorted({table for table, _ in indexes}):
+            for key in self._scans.get_catalog().tables[table].foreign_keys:
+                pairs = {
+                    indexes[table, column]: parent_indexes[key.parent_table, parent_column]
+                    for column, parent_column in zip(key.columns, key.parent_columns, strict=False)
+                    if (table, column) in indexes and (key.parent_table, parent_column) in parent_indexes
+                }
+                if pairs and key.on_update == "CASCADE" and len(pairs) == len(parent_indexes):
+                    yield pairs
+
+    def _map_key_indexes(self, view: ViewName) -> dict[tuple[str, str], int]:
+        """Return the index in the key of `view` for each (table, column) that the key reads."""
+        _, table = self._scans.describe_shared_table(*view)
+        sources = dict(zip(table.columns, self._sources[view].base_columns, strict=True))
+        return {source: index for index, name in enumerate(table.key) for source in sources[name]}
 
     def select_stored_keys(self, view: ViewName, keys: list[Row]) -> Procedure[list[Row]]:
         """Return the `keys` that have a base row, whatever the view's filter, or whose lookup fails."""

@@ -99,6 +99,11 @@ class KeyUpdates:
                     f"{len(keys)} rows may have changed their keys and also left or entered "
                     f"{self._view}_{table}, among them those that have key {_format_keys(keys)} here"
                 )
+            if keys := base_rows.list_displaced_keys(view):
+                ambiguities.append(
+                    f"{len(keys)} rows of {self._view}_{table} have changed their keys both directly and by "
+                    f"ON UPDATE CASCADE, among them those that have key {_format_keys(keys)} here"
+                )
         return ambiguities
 
     def is_reserved(self, table: str, key: Row) -> bool:
@@ -159,6 +164,7 @@ class KeyUpdates:
                 continue
             elif not later_keys:
                 self.old_keys[table, keys[-1]] = key
+                self._base_rows.new_keys.setdefault((self._view, table), {})[key] = keys[-1]
                 self._reserved_keys.add((table, key))
                 row_ids = [self._base_rows.get_row_id((self._view, table), each) for each in (key, keys[-1])]
                 self._base_rows.moved_ids.add(row_ids[0])

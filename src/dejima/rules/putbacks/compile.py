@@ -122,8 +122,11 @@ def _compile_operations(
         return tuple(binder.bind_script(sql, f"{key}.on_update")[0] for sql in texts if sql)
 
     derives_update = "on_update" in derived and "on_update" in statements
+    may_update = derives_update or (
+        len(shared_table.key) == len(shared_table.columns) and statements.keys() >= {"on_insert", "on_delete"}
+    )
     updates_keys = (
-        derives_update and len(derived) == len(ROW_NAMES) and share.policy.get("delete") in (None, "remove")
+        may_update and len(derived) == len(ROW_NAMES) and share.policy.get("delete") in (None, "remove")
     )
     key_script = deriver.derive_key_update() if updates_keys else []
     unique_columns = deriver.list_unique_columns() if derives_update else set()
@@ -136,7 +139,7 @@ def _compile_operations(
         statements.get("on_delete"),
         derived_operations=derived,
         updates_keys=bool(key_script),
-        narrow_update=narrow_update if derives_update else None,
+        narrow_update=narrow_update if derives_update or key_script else None,
         unique_columns=tuple(
             index for index, name in enumerate(shared_table.columns) if name in unique_columns
         ),
