@@ -32,7 +32,9 @@ def test_only_a_bulk_statement_is_translated_on_another_thread(peer, monkeypatch
 
 def test_relay_plans_the_locks_of_a_failed_bulk_statement_on_another_thread():
     threads, transaction, execution = [], AsyncMock(_planner=Mock()), Mock(calls=[])
-    execution.statement = Mock(query="x" * BULK_SQL_LENGTH, may_write=False)
+    execution.statement = Mock(
+        query="x" * BULK_SQL_LENGTH, may_write=False, targets=set(), shared_tables=set()
+    )
     transaction.locks.error = None
     transaction._send_command.side_effect = RelayedError({b"C": b"23505", b"M": b"duplicate key"})
     transaction._planner.add_failure_locks = lambda *_: threads.append(threading.current_thread())
