@@ -30,6 +30,7 @@ CREATE TABLE booking (id INTEGER PRIMARY KEY, room INTEGER, starts_at TIME,
     FOREIGN KEY (room, starts_at) REFERENCES slot);
 CREATE TABLE visit (id INTEGER PRIMARY KEY, driver_id UUID);
 CREATE TABLE holiday (id INTEGER PRIMARY KEY, day DATE);
+CREATE TABLE tag (tenant INTEGER DEFAULT 1, driver_id UUID, name TEXT, PRIMARY KEY (tenant, driver_id, name));
 CREATE TABLE receipt (id {} PRIMARY KEY, amount INTEGER);"""
 
 
@@ -538,3 +539,54 @@ def test_equality_finds_a_mixed_case_uuid_in_an_unmanaged_table(start_alliance):
         for table, suffix, condition in product(options, ("", "_view"), ("= %s", "IN (NULL, %s)")):
             sql = f"SELECT id FROM {table}{suffix} WHERE device {condition} ORDER BY id"
             assert [key for (key,) in connection.execute(sql, [KEY])] == [0, 1, 2, 3, 4], sql
+
+
+@pytest.mark.xfail(reason="unfixed")
+@pytest.mark.parametrize(
+    ("column", "cast", "expected"),
+    [
+        ("starts_at", "CAST(%(start)s AS TIME)", time(15, 4, 5)),
+        ("created_at", "CAST(%(start)s AS DATE)", datetime(2026, 1, 2, tzinfo=UTC)),
+        ("created_at", "%(start)s::date", datetime(2026, 1, 2, tzinfo=UTC)),
+    ],
+)
+def test_cast_does_not_truncate_other_uses_of_a_parameter(connection, column, cast, expected):
+    start = datetime(2026, 1, 2, 15, 4, 5)
+    sql = f"INSERT INTO entry (id, local_at, {column}) VALUES (1, %(start)s, {cast})"
+    connection.execute(sql, {"start": start})
+    assert connection.execute(f"SELECT local_at, {column} FROM entry").fetchall() == [(start, expected)]
+    sql = f"SELECT id FROM entry WHERE {cast} IS NULL OR local_at > %(start)s"
+    assert connection.execute(sql, {"start": start}).fetchall() == []
+    sql = f"SELECT id FROM entry WHERE local_at = %(start)s AND {column} = {cast}"
+    for value in (start, str(start)):
+        assert connection.execute(sql, {"start": value}).fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(reason="unfixed")
+@pytest.mark.parametrize("value", [1.25, Decimal("1.25"), "1.25"])
+def test_cast_does_not_round_other_uses_of_a_parameter(connection, value):
+    sql = "INSERT INTO entry (id, price, weight) VALUES (1, %(value)s::numeric(5, 1), %(value)s)"
+    connection.execute(sql, {"value": value})
+    assert connection.execute("SELECT price, weight FROM entry").fetchall() == [(Decimal("1.3"), 1.25)]
+
+
+@pytest.mark.xfail(reason="unfixed")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+@pytest.mark.parametrize(
+    "source",
+    [
+        "VALUES (%s, 'new')",
+        pytest.param(
+            "SELECT %s, 'new'",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no key value is known"),
+        ),
+    ],
+)
+def test_insert_ignores_the_uuid_spelling_of_another_key(connection, source):
+    connection.execute(f"DELETE FROM tag; INSERT INTO tag VALUES (1, '{str(KEY).upper()}', 'old')")
+    connection.execute(f"INSERT INTO driver VALUES ('{KEY}', 0)")
+    connection.execute(f"INSERT INTO tag (driver_id, name) {source}", [KEY])
+    with pytest.raises(psycopg.errors.UniqueViolation):
+        connection.execute("INSERT INTO tag (driver_id, name) VALUES (%s, 'old')", [KEY])
+    sql = "SELECT name FROM tag JOIN driver ON id = driver_id WHERE name = 'new'"
+    assert connection.execute(sql).fetchall() == [("new",)]
