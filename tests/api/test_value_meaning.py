@@ -541,7 +541,6 @@ def test_equality_finds_a_mixed_case_uuid_in_an_unmanaged_table(start_alliance):
             assert [key for (key,) in connection.execute(sql, [KEY])] == [0, 1, 2, 3, 4], sql
 
 
-@pytest.mark.xfail(reason="unfixed")
 @pytest.mark.parametrize(
     ("column", "cast", "expected"),
     [
@@ -562,7 +561,6 @@ def test_cast_does_not_truncate_other_uses_of_a_parameter(connection, column, ca
         assert connection.execute(sql, {"start": value}).fetchall() == [(1,)]
 
 
-@pytest.mark.xfail(reason="unfixed")
 @pytest.mark.parametrize("value", [1.25, Decimal("1.25"), "1.25"])
 def test_cast_does_not_round_other_uses_of_a_parameter(connection, value):
     sql = "INSERT INTO entry (id, price, weight) VALUES (1, %(value)s::numeric(5, 1), %(value)s)"
@@ -570,7 +568,6 @@ def test_cast_does_not_round_other_uses_of_a_parameter(connection, value):
     assert connection.execute("SELECT price, weight FROM entry").fetchall() == [(Decimal("1.3"), 1.25)]
 
 
-@pytest.mark.xfail(reason="unfixed")
 @pytest.mark.parametrize("url", ["a"], indirect=True)
 @pytest.mark.parametrize(
     "source",

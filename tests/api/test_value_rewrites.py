@@ -3,7 +3,7 @@
 import asyncio
 import re
 from contextlib import closing, suppress
-from datetime import time
+from datetime import date, time
 from unittest.mock import patch
 from urllib.parse import urlsplit
 from uuid import UUID, uuid4
@@ -13,6 +13,7 @@ import asyncpg
 import psycopg
 import pytest
 
+from dejima.api.postgres.emulation import spellings
 from dejima.api.postgres.emulation.binding import bind_statements
 from dejima.client import Client, InvalidError, Statement
 from dejima.database.sqlite.reader import SqliteReader
@@ -305,3 +306,33 @@ def test_arithmetic_on_booleans_yields_an_integer(cluster, connection, prefix, e
 
     actual = asyncio.run(fetch_row())[-1]
     assert (type(actual), actual) == (type(expected), expected)
+
+
+def test_cast_types_a_parameter_whose_first_use_implies_no_type(cluster, connection):
+    async def count_rows():
+        driver = await asyncpg.connect(cluster.manifest.peers["a"].sql_url)
+        sql = "SELECT count(*) FROM ride WHERE id = 1 AND ($1 IS NULL OR at >= $1::date)"
+        try:
+            return [await driver.fetchval(sql, day) for day in (None, date(2026, 1, 1), date(2026, 1, 2))]
+        finally:
+            await driver.close()
+
+    assert asyncio.run(count_rows()) == [1, 1, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no index begins with the UUID column")
+def test_composite_key_lookup_does_not_scan_an_unmanaged_table(tmp_path):
+    path = str(tmp_path / "member.db")
+    statement = Statement("SELECT 1 FROM event WHERE tenant = 1 AND id = :id", {"id": str(KEY)})
+    catalog = Catalog("sqlite", {}, unmanaged_tables=frozenset({"event"}))
+    with closing(apsw.Connection(path)) as database:
+        database.execute(
+            "PRAGMA journal_mode = WAL; CREATE TABLE dejima_commits (position INTEGER)"
+        ).fetchall()
+        database.execute("CREATE TABLE event (tenant INTEGER, id UUID, PRIMARY KEY (tenant, id))")
+    with (
+        closing(SqliteReader(path, "a", catalog, {})) as reader,
+        patch.object(spellings, "scan_column", wraps=spellings.scan_column) as scan_column,
+    ):
+        bind_statements(reader, [statement], [{"id": "uuid"}])
+    scan_column.assert_not_called()

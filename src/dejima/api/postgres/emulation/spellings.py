@@ -175,8 +175,14 @@ class SpellingResolver:
                     rows = list_inserted_rows(statement, name, catalog.tables[column[0]])
                     if not key.is_referenced and any(key.other_columns.keys() - row.keys() for row in rows):
                         self._check_upsert(statement, spellings | {texts[name]})
-                        if len(spellings) == 1:  # With that spelling, the index detects a duplicate.
-                            resolved[name] = min(spellings)
+                        candidates = {
+                            each
+                            for each in spellings
+                            for row in rows
+                            if self._has_row(key, each, row, is_partial=True)
+                        }
+                        if len(candidates) == 1:  # With that spelling, the index detects a duplicate.
+                            resolved[name] = min(candidates)
                             continue
                     spellings = {each for each in spellings for row in rows if self._has_row(key, each, row)}
                     spellings = spellings & {texts[name]} or spellings
@@ -207,13 +213,14 @@ class SpellingResolver:
                 "use one spelling in the table and the statement, or send the parameter as text"
             )
 
-    def _has_row(self, key: Key, text: str, row: dict[str, Any]) -> bool:
+    def _has_row(self, key: Key, text: str, row: dict[str, Any], *, is_partial: bool = False) -> bool:
         """Return whether `key` has a row with `text` and the other values of the inserted `row`.
 
-        An unknown value matches only in a referenced key, where the foreign key checks the result.
+        An unknown value matches if `is_partial`, and in a referenced key, which the foreign key checks.
         """
+        matches_unknown = is_partial or key.is_referenced
         values = {name: row[source] for name, source in key.other_columns.items() if source in row}
-        if len(values) < len(key.other_columns) and not key.is_referenced:
+        if len(values) < len(key.other_columns) and not matches_unknown:
             return False
         table = self._reader.catalog.tables[key.column[0]]
         conditions, parameters = [f"{quote_name(key.column[1])} = :text"], {"text": text}
@@ -235,7 +242,7 @@ class SpellingResolver:
             all(
                 get_canonical_text(str(each.get(name))) == get_canonical_text(str(value))
                 for name, value in values.items()
-                if name in each or not key.is_referenced
+                if name in each or not matches_unknown
             )
             for each in uncommitted_rows
         )

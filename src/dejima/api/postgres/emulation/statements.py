@@ -40,6 +40,8 @@ FRACTIONAL_TYPES = {700: "float", 701: "float", values.NUMERIC_OID: "decimal"}
 DIVISION_TYPES = values.CONVERTED_TYPES | {
     values.get_type_oid(name): "integer" for name in ("smallint", "integer", "bigint")
 }
+TRUNCATING_TYPES = {values.get_type_oid(name): name for name in ("date", "time", "timestamp")}
+"""A cast to one of these types can discard a part of a timestamp."""
 INDETERMINATE_DATATYPE = "42P18"
 NO_DATA = messages.NoData().to_wire()
 
@@ -56,10 +58,17 @@ class PreparedStatement:
         padding = [values.UNSPECIFIED_OID] * (translation.parameter_count - len(declared_oids))
         self.parameter_oids = [*declared_oids, *padding]
         for index, cast in translation.casts.items():
-            self.parameter_oids[index] = self.parameter_oids[index] or cast.oid
+            if not (translation.uncast_indexes.get(index) and cast.oid in TRUNCATING_TYPES):
+                self.parameter_oids[index] = self.parameter_oids[index] or cast.oid
+        if copied_indexes := frozenset(
+            index
+            for index, cast in translation.casts.items()
+            if index in translation.uncast_indexes and cast != (self.parameter_oids[index], ())
+        ):
+            self.translation = translation = syntax.translate_statement(sql, copied_indexes)
         self._fractional_types = tuple(
-            (syntax.get_parameter_name(index), FRACTIONAL_TYPES[oid])
-            for index, oid in enumerate(self._list_effective_oids())
+            (name, FRACTIONAL_TYPES[oid])
+            for name, oid in self._list_effective_oids()
             if oid in FRACTIONAL_TYPES
         )
         may_return_rows = translation.keyword == "SELECT" or "returning" in sql.lower()
@@ -76,8 +85,9 @@ class PreparedStatement:
         if self._binder is None:
             self._binder = await self._fetch_binder(transactions)
             for index in self._untyped_indexes:
+                cast = self.translation.casts.get(index)
                 type_name = self._binder.description.parameter_types.get(
-                    syntax.get_parameter_name(index), "text"
+                    syntax.get_parameter_name(index), TRUNCATING_TYPES[cast.oid] if cast else "text"
                 )
                 is_integer = type_name in values.NARROW_INTEGER_TYPES  # Every SQLite column takes 64 bits.
                 self.parameter_oids[index] = values.get_type_oid("bigint" if is_integer else type_name)
@@ -107,18 +117,22 @@ class PreparedStatement:
             return await transactions.call_reader(partial(rewrite_arithmetic, sql=sql, temporal_names=names))
         return sql
 
-    def _list_effective_oids(self) -> list[int]:
-        """Return the type of each parameter after its cast."""
-        casts = self.translation.casts
-        return [casts[index].oid if index in casts else oid for index, oid in enumerate(self.parameter_oids)]
+    def _list_effective_oids(self) -> list[tuple[str, int]]:
+        """Return the name of each parameter and copy, and its type after its cast."""
+        casts, copies = self.translation.casts, self.translation.copied_indexes
+        return [
+            (
+                syntax.get_parameter_name(index),
+                casts[index].oid if index in casts and index not in copies else oid,
+            )
+            for index, oid in enumerate(self.parameter_oids)
+        ] + [(syntax.get_copy_name(index), casts[index].oid) for index in copies]
 
     def _find_converted_types(self) -> dict[str, str]:
         """Return the type of each parameter and constant whose bound form depends on its context."""
         type_names = DIVISION_TYPES if "/" in self.source else values.CONVERTED_TYPES
         return self.translation.temporal_constants | {
-            syntax.get_parameter_name(index): type_names[oid]
-            for index, oid in enumerate(self._list_effective_oids())
-            if oid in type_names
+            name: type_names[oid] for name, oid in self._list_effective_oids() if oid in type_names
         }
 
     def _find_temporal_names(self) -> set[str]:
@@ -141,7 +155,11 @@ class PreparedStatement:
         for index, is_binary in enumerate(_expand_formats(format_codes, len(data))):
             oid = self.parameter_oids[index]
             value = values.decode_value(data[index], oid, is_binary)
-            if (cast := self.translation.casts.get(index)) and cast != (oid, ()):
+            cast = self.translation.casts.get(index)
+            if cast and index in self.translation.copied_indexes:
+                parameters[syntax.get_copy_name(index)] = cast.convert_value(value)
+                cast = None
+            if cast and cast != (oid, ()):
                 value = cast.convert_value(value)
             if value is not None and (cast.oid if cast else oid) == values.OIDS_BY_NAME["interval"]:
                 message = f"parameter ${index + 1} is an interval, which SQLite lacks: {ARITHMETIC_REMEDY}"

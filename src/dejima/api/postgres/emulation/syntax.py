@@ -62,6 +62,10 @@ class Translation(Struct):
     parameter_count: int = 0
     casts: dict[int, Cast] = {}
     """The removed casts, by parameter index."""
+    uncast_indexes: dict[int, bool] = {}
+    """For each parameter that occurs without a cast, whether its first occurrence has none."""
+    copied_indexes: frozenset[int] = frozenset()
+    """The parameters whose cast converts a copy, so that their other occurrences keep the sent value."""
     constants: dict[str, object] = {}
     """The parameters that replace literals."""
     temporal_constants: dict[str, str] = {}
@@ -85,7 +89,11 @@ def get_parameter_name(index: int) -> str:
     return f"p{index + 1}"
 
 
-def translate_statement(sql: str) -> Translation:
+def get_copy_name(index: int) -> str:
+    return f"cast{index + 1}"
+
+
+def translate_statement(sql: str, copied_indexes: frozenset[int] = frozenset()) -> Translation:
     tokens = Tokens(sql := _rewrite_sorted_insert(sql))
     keyword_index = (
         tokens.find_token(0, "select", "values", "into", "update", "delete") if tokens[0] == "with" else 0
@@ -94,6 +102,7 @@ def translate_statement(sql: str) -> Translation:
     translation = Translation(
         sql,
         keyword="INSERT" if tokens[keyword_index] == "into" else tokens[keyword_index].upper(),
+        copied_indexes=copied_indexes,
         locks_rows=bool(clauses),
         has_nowait=any(tokens[clause.stop - 1] == "nowait" for clause in clauses),
         reads_client_state=any(
@@ -178,6 +187,10 @@ def _translate_value(text: str, cast: Cast | None, translation: Translation) -> 
         translation.parameter_count = max(translation.parameter_count, number)
         if cast and translation.casts.setdefault(number - 1, cast) != cast:
             raise SqlError(errors.FEATURE_NOT_SUPPORTED, f"parameter {text} is cast to two types")
+        if not cast:
+            translation.uncast_indexes.setdefault(number - 1, number - 1 not in translation.casts)
+        elif number - 1 in translation.copied_indexes:
+            return f":{get_copy_name(number - 1)}"
         return f":{get_parameter_name(number - 1)}"
     if "'" not in text or (text[0] == "'" and not cast):
         return text

@@ -1,0 +1,17 @@
+# An INSERT took the UUID spelling of an unrelated row
+
+**Found by** an independent tester (a model), SQL port. It is a regression of 7394cbe.
+
+**Symptom.** At a SQLite member, an `INSERT` left one column of a unique key to its default. It stored a canonical UUID in the upper
+case of a row with another key, so a join omitted the new row.
+
+**Cause.** If one column of the key was unknown, the search for a duplicate ignored the known columns too.
+
+**Fix.** Only rows that match the known columns supply a spelling.
+
+**Cost.** One query per inserted row and stored spelling, if the column spells the value differently. Not measured.
+
+**Open.** An `UPDATE` or an `INSERT ... SELECT` has no known column, and still takes the column's only spelling. Otherwise it could
+[duplicate a key](bug-insert-spells-key-twice.md), which is worse. The test's `SELECT` case is an expected failure.
+
+**Test.** `tests/api/test_value_meaning.py::test_insert_ignores_the_uuid_spelling_of_another_key`
