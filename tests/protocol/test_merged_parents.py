@@ -34,7 +34,6 @@ def run_transaction(sql, on_delete="CASCADE", amends=()):
     return status, rows[0]
 
 
-@pytest.mark.xfail(strict=True, reason="The receiver's ON DELETE action changes a child without a net change")
 @pytest.mark.parametrize("amends", [(), ("x",)])
 @pytest.mark.parametrize("on_delete", ["CASCADE", "SET NULL"])
 def test_child_remains_if_its_parent_takes_the_deleted_key(on_delete, amends):

@@ -3,13 +3,16 @@
 from collections.abc import Callable
 
 from dejima.changes import Row, RowChange
-from dejima.database.backend import Operation
+from dejima.database.backend import Backend, Operation
 from dejima.database.execution import SqlExecutor
+from dejima.database.interface import PUTBACK_MISMATCH
 from dejima.database.key_updates import Markers, Request, rank_moves
 from dejima.database.projections import ViewChanges
 from dejima.database.putbacks import build_mismatch_error, run_putbacks
+from dejima.database.refusals import StepError
 from dejima.database.reuse_markers import map_marked_keys
 from dejima.database.shares import SharedView
+from dejima.rules.rows import build_getter
 
 
 def run_cascading_putbacks(
@@ -90,3 +93,42 @@ def check_returned_moves(markers: Markers, changes: ViewChanges, operations: lis
             for key in rank_moves(new_keys):  # A cycle runs as replacements, so it is omitted.
                 if key not in executed and (row := view.read_row(new_keys[key])):
                     raise build_mismatch_error(view, row, None)
+
+
+def check_retained_children(
+    backend: Backend, client_operations: list[Operation], putback_operations: list[Operation]
+) -> None:
+    """Raise `StepError` if the origin's putbacks run an ON DELETE action from which its client kept a child.
+
+    A child that leaves a deleted parent for the next row with that key has no net change of its reference.
+    So a receiver runs the action on it, and returns the result as a side effect.
+    """
+    for table in {name for name, old, _ in putback_operations if old} & backend.catalog.tables.keys():
+        definition, columns = backend.catalog.tables[table], backend.layouts[table].columns
+        for key in definition.foreign_keys:
+            parent = key.parent_table
+            deleted = [old for name, old, new in client_operations if name == parent and old and not new]
+            if not deleted or key.on_delete in ("NO ACTION", "RESTRICT"):
+                continue
+            deleted_keys = set(
+                map(build_getter(backend.layouts[parent].columns, key.parent_columns), deleted)
+            )
+            get_reference = build_getter(columns, key.columns + definition.primary_key)
+            removed, restored = set[Row](), set[Row]()
+            for index, (name, old, new) in enumerate(client_operations + putback_operations):
+                if name != table:
+                    continue
+                before, after = old and get_reference(old), new and get_reference(new)
+                if before == after:
+                    continue
+                if index < len(client_operations):
+                    if before:
+                        removed.add(before)
+                    if after and after in removed and after[: len(key.columns)] in deleted_keys:
+                        restored.add(after)
+                elif before in restored:
+                    message = (
+                        f"deleting a row of {parent} would delete or change a retained row of {table} at "
+                        "another member. Reuse the deleted key in a separate transaction"
+                    )
+                    raise StepError(PUTBACK_MISMATCH, message)

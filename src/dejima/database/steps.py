@@ -18,7 +18,12 @@ from dejima.database import refusals
 from dejima.database.amendments.steps import AmendedStepRunner
 from dejima.database.amendments.versions import has_amendment
 from dejima.database.backend import Operation
-from dejima.database.cascaded_rows import check_cascaded_rows, check_returned_moves, run_cascading_putbacks
+from dejima.database.cascaded_rows import (
+    check_cascaded_rows,
+    check_retained_children,
+    check_returned_moves,
+    run_cascading_putbacks,
+)
 from dejima.database.chunks import MAX_INLINE_BYTES
 from dejima.database.deltas import ViewMaintainer
 from dejima.database.execution import SqlExecutor
@@ -172,6 +177,7 @@ class StepRunner:
             result.putback_locks = {}
             putback_operations = operations[len(result.client_operations) :]
             executor.add_operation_locks(putback_operations, result.putback_locks, is_complete=False)
+            check_retained_children(backend, result.client_operations, putback_operations)
         if step.is_partial:
             return result
         backend.check_deferred_constraints(operations)
