@@ -46,3 +46,18 @@ def test_deletion_is_refused_after_its_repeated_rows_were_sent(cluster, connect)
 def restore_deleted_rows(cluster):
     yield
     cluster.commit_transaction("a", "INSERT INTO item VALUES (1, 0, 0), (2, 0, 0) ON CONFLICT DO NOTHING")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"WITH deleted AS ({DELETE} RETURNING id) SELECT DISTINCT id FROM deleted",
+        f"WITH deleted AS ({DELETE} RETURNING id) SELECT count(*) FROM deleted",
+        f"EXPLAIN ANALYZE {DELETE}",
+    ],
+)
+def test_nested_deletion_with_repeated_matches_is_refused(cluster, connect, sql):
+    assert cluster.submit_transaction("a", sql)["status"] in ("rejected", "invalid")
+    with pytest.raises(psycopg.Error, match="matches one row several times"):
+        connect().execute(sql)
+    assert cluster.query_rows("a", "SELECT count(*) FROM item") == [(10,)]

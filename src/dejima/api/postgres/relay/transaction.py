@@ -612,7 +612,8 @@ class Transaction:
         """Omit the `writes` at `indexes` and their rows, if `response` is complete and still buffered."""
         backend = self._backend
         *messages, completion = wire.split_messages(response)
-        if completion[:1] != b"C" or not backend.output.endswith(response):
+        is_top_level = completion[:1] == b"C" and completion[5:].startswith(b"DELETE ")
+        if not is_top_level or not backend.output.endswith(response):
             return response, writes
         writes = [write for index, write in enumerate(writes) if index not in indexes]
         row_indexes = count()
