@@ -321,3 +321,19 @@ def test_cursor_gets_a_conflict_at_a_distant_key(connection, partner_key, sql):
         fetch_keys()
     connection.execute("ROLLBACK")
     assert len(fetch_keys() - {partner_key}) == 350
+
+
+def test_dynamic_sql_in_a_read_only_block_ignores_a_table_lock(cluster, connection):
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url) as lock_holder:
+        lock_holder.execute("LOCK item")
+        connection.execute("BEGIN READ ONLY")
+        assert get_result(connection, "SELECT run_query('SELECT 1')") == [(1,)]
+        assert get_result(connection, "SELECT draw_key('item_id_seq')") == "25006"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any dynamic SQL counts as calling nextval")
+def test_dynamic_sql_in_a_writable_block_ignores_a_table_lock(cluster, connection):
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url) as lock_holder:
+        lock_holder.execute("LOCK item")
+        connection.execute("BEGIN")
+        assert get_result(connection, "SELECT run_query('SELECT 1')") == [(1,)]

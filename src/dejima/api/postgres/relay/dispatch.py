@@ -185,6 +185,10 @@ class Dispatcher:
         find_keys = partial(self._state.database.drawn_keys.find_next_stored_keys, names)
         if self._backend.status == wire.FAILED:
             return {}
+        if self._backend.status == wire.IN_TRANSACTION:
+            [[read_only]] = await self._channel.run_calls(calls.SHOW_READ_ONLY)
+            if read_only == b"on":  # The server refuses `nextval`.
+                return {}
         if not self._reads_keys_in_session:
             with suppress(LockedTableError):
                 return await self._run_key_check(find_keys)
