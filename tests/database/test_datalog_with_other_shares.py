@@ -151,3 +151,17 @@ def test_concurrent_requests_may_refer_to_rows_outside_the_view(open_member, def
     ]
     requests = [TrialRequest([Step(incoming=each, joint_groups=("map", "g"))]) for each in inputs]
     assert [trial.steps[0].refusal for trial in member.database.run_trials(requests)] == [None] * 3
+
+
+def test_derived_private_column_does_not_hide_a_violation(open_member, tmp_path):
+    (path := tmp_path / "g.dl").write_text(f"{PERMIT_RULES} _|_ :- cab(I, Z, 1), not v(I, Z).")
+    (map_path := tmp_path / "map.dl").write_text(PERMIT_RULES.replace("+cab(I, Z, P)", "+cab(I, Z, 0)"))
+    member = open_member(
+        """CREATE TABLE cab (id BIGINT PRIMARY KEY, zone BIGINT, permit BIGINT);
+        INSERT INTO cab VALUES (1, 1, 1), (2, 1, 0)""",
+        define_share("map.t", "id, zone", None, datalog=str(map_path)),
+        define_share("g.t", "id, zone", None, datalog=str(path)),
+    )
+    for key, expected_code in (1, "rule_rejected"), (2, None):
+        changes = [("t", (key,), (key, 1), (key, 2))]
+        assert get_refusal_code(member, [("map", changes), ("g", changes)]) == expected_code

@@ -400,10 +400,10 @@ class StepRunner:
     def _check_overlapped_requests(
         self, step: Step, requests: list[Request], operations: list[Operation]
     ) -> None:
-        for view, rows_by_key in iterate_overlapped_requests(requests, step.joint_groups):
+        for view, request in iterate_overlapped_requests(requests, step.joint_groups):
             base_changes = self._collect_base_changes(operations, self._backend.catalog.tables)
             if base_changes and view.putback.program:
-                view.putback.program.check_request(rows_by_key, base_changes, self._executor.execute_rule)
+                view.putback.program.check_request(request, base_changes, self._executor.execute_rule)
 
     def _check_rule_constraints(self, view: SharedView, operations: list[Operation]) -> None:
         if base_changes := self._collect_base_changes(operations, view.putback.constrained_tables):

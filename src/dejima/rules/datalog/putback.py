@@ -29,6 +29,7 @@ from dejima.rules.putbacks.form import (
     RULE_REJECTED,
     Change,
     Execute,
+    OverlappedRequest,
     RuleStatement,
     create_rejection,
 )
@@ -218,15 +219,17 @@ class DatalogPutback:
 
     def check_request(
         self,
-        rows_by_key: Mapping[Row, Row | None],
+        request: OverlappedRequest,
         base_changes: Mapping[str, Sequence[Change]],
         execute: Execute,
     ) -> None:
-        """Check the request for `rows_by_key`, after any putbacks have executed it as `base_changes`."""
+        """Check `request`, after any putbacks have executed it as `base_changes`."""
         assert self._checker
+        rows_by_key, shared_columns = request
         rows = {key: row and self._reorder_row(row) for key, row in rows_by_key.items()}
         changes = {name: base_changes[name] for name in self._sources if name in base_changes}
-        if rule := self._checker.find_violation(rows, self._count_rows(changes, execute), execute):
+        row_counts = self._count_rows(changes, execute)
+        if rule := self._checker.find_violation(rows, row_counts, shared_columns, execute):
             raise self._create_violation_error(rule)
 
     def _count_rows(self, base_changes: Mapping[str, Sequence[Change]], execute: Execute) -> RowCounts:

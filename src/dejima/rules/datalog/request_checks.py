@@ -56,12 +56,16 @@ class RequestChecker:
         _accepted_requests.set({**_accepted_requests.get({}), self: request})
 
     def find_violation(
-        self, rows_by_key: Mapping[Row, Row | None], row_counts: RowCounts, execute: Execute
+        self,
+        rows_by_key: Mapping[Row, Row | None],
+        row_counts: RowCounts,
+        shared_columns: set[tuple[str, str]],
+        execute: Execute,
     ) -> Rule | None:
         """Return a constraint that the requested `rows_by_key` violate on the state before `row_counts`.
 
-        The request may rely on the new rows of a source, or on the new values of the columns that the
-        view omits, if those leave its own rows unchanged.
+        The request may rely on the new rows of a source, or on the new values of the `shared_columns` that
+        the view omits, if those leave its own rows unchanged.
         """
         context = create_previous_context(row_counts, execute)
         old_rows, new_rows = self._read_rows(rows_by_key, context), set(filter(None, rows_by_key.values()))
@@ -69,7 +73,13 @@ class RequestChecker:
             return None
         if not (violated_rules := self._list_violations(self._checks, old_rows, new_rows, context)):
             return None
-        column_sets = None, self._read_columns, self._shown_columns
+        unshared_columns = {
+            (name, index)
+            for name, source in self._sources.items()
+            for index, column in enumerate(source.columns)
+            if (name.lower(), column.lower()) not in shared_columns
+        }
+        column_sets = None, self._read_columns | unshared_columns, self._shown_columns | unshared_columns
         for columns, names in product(column_sets, self._iterate_reverted_sources(row_counts)):
             counts = {name: row_counts[name] for name in names}
             context = create_previous_context(

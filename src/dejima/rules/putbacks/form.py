@@ -23,6 +23,8 @@ Change = tuple[Row | None, Row | None]
 
 PUTBACK_REJECTED = "putback_rejected"
 RULE_REJECTED = "rule_rejected"
+OverlappedRequest = tuple[Mapping[Row, Row | None], set[tuple[str, str]]]
+"""The requested rows by key, and each lowercase (base table, column) that the sender's other views show."""
 
 
 def create_rejection(code: str, message: str, detail: str = "") -> RefusalError:
@@ -96,7 +98,7 @@ class DeltaProgram(Protocol):
 
     def check_request(
         self,
-        rows_by_key: Mapping[Row, Row | None],
+        request: OverlappedRequest,
         base_changes: Mapping[str, Sequence[Change]],
         execute: Execute,
     ) -> None: ...
