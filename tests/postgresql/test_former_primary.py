@@ -152,13 +152,15 @@ def assert_start_waits(cluster, expected_cause):
     assert expected_cause in str(wait_until(find_outcome, 30))
 
 
-def test_start_prefers_a_promoted_copy_to_its_last_server(servers, start_alliance):  # noqa: F811
+def test_start_waits_for_a_choice_between_equal_positions(servers, start_alliance):  # noqa: F811
     promoted, former, url = servers
     cluster = start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"]))
     cluster.stop_node("a")
     promote_copy(promoted, former)
 
-    cluster.start_node("a")
+    assert_start_waits(cluster, "both accept writes")  # Either may have unmanaged rows that the other lacks.
+    former.stop()
+    find_primary(cluster, ["a"])
 
     insert_note(cluster)
     assert promoted.query_rows(SELECT_WRITES) == [(0, 1)]

@@ -84,11 +84,12 @@ def _select_promoted_copy(candidates: list[_Candidate], has_unmanaged_tables: bo
     selected, *others = candidates
     for other in others:
         if selected.is_ancestor_of(other.server, other.lineage) and other.history == selected.history:
-            if has_unmanaged_tables and other.position < selected.position:
+            if has_unmanaged_tables:
                 raise DatabaseUnavailableError(
                     f"{selected.server.host}:{selected.server.port} and its promoted copy "
-                    f"{other.server.host}:{other.server.port} both accept writes, and the copy lacks the "
-                    f"commits after position={other.position}. Stop the server that the peer must not use"
+                    f"{other.server.host}:{other.server.port} both accept writes, at positions "
+                    f"{selected.position} and {other.position}, and either may have unmanaged rows that the "
+                    "other lacks. Stop the server that the peer must not use"
                 )
             selected = other
     return selected.server
