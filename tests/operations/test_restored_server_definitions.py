@@ -70,6 +70,27 @@ def test_replay_stops_until_direct_ddl_is_repeated(cluster, tmp_path, is_stopped
     assert cluster.query_rows("a", "SELECT name FROM driver") == [("a",)]
 
 
+def test_partition_keeps_its_primary_key_when_it_loses_a_check(cluster, tmp_path):
+    run_migration(
+        cluster,
+        "CREATE TABLE ride (id int, day int) PARTITION BY RANGE (day);"
+        "CREATE TABLE ride_1 PARTITION OF ride (CONSTRAINT early CHECK (day < 9)) DEFAULT",
+    )
+    run_migration(cluster, "ALTER TABLE ride_1 ADD PRIMARY KEY (id)")
+    cluster.commit_when_available("a", "INSERT INTO ride VALUES (1, 1)")
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    with cluster.connect_database("a") as direct:
+        direct.execute("ALTER TABLE ride_1 DROP CONSTRAINT early")
+    cluster.commit_when_available("a", "INSERT INTO ride VALUES (2, 20)")
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT id FROM ride ORDER BY id") == [(1,), (2,)]
+
+
 def test_dumps_before_and_after_a_migration_need_no_operator(cluster, tmp_path):
     database = list_storage_parts(cluster, "a")["database"]
     dumps = [database.save_copy(tmp_path / "before")]

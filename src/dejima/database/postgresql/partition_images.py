@@ -224,8 +224,10 @@ class _LayoutEditor:
         node = self._nodes.get(change.key)
         if node is None or not self._session.execute(_OWNED_TABLE_SQL, (node.oid,)).rowcount:
             return
+        columns = (each.name_sql for each in change.definitions if each.kind == "column")
+        kept_clauses = {*change.unchanged_drop_clauses, *(f"ALTER {name} DROP NOT NULL" for name in columns)}
         for _, drop_sql in node.constraints:
-            if drop_sql not in change.unchanged_drop_clauses:
+            if drop_sql not in kept_clauses:
                 self._run_statement(f"ALTER TABLE {node.sql_name} {drop_sql}")
         for each in list_missing_definitions(self._session, node.sql_name, change.definitions):
             if (node.sql_name, each) not in self._missing_definitions:
