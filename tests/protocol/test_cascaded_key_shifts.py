@@ -92,3 +92,16 @@ def test_child_is_deleted_or_moved_after_a_cascade(sql, setup, tables, amends, r
 def test_deleted_child_does_not_return_through_another_group(sql, amends):
     schema = SCHEMA.format(on_delete="CASCADE") + "ALTER TABLE leg DROP secret;"
     assert_peers_agree(f"{sql}; DELETE FROM leg", schema, amends=amends, may_reject=True)
+
+
+def test_child_that_returns_to_a_reused_parent_key_stays_there():
+    sql = """UPDATE ride SET id = 7 WHERE id = 1; INSERT INTO ride (id, x) VALUES (1, 5);
+        UPDATE leg SET id = 1 WHERE id = 7 AND n = 2"""
+    assert_peers_agree(sql, SCHEMA.format(on_delete="CASCADE"), may_reject=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the new child requests the cascaded key")
+def test_child_is_renumbered_and_replaced_with_its_parents_key_update():
+    sql = """UPDATE ride SET id = 7 WHERE id = 1; UPDATE leg SET n = 9 WHERE id = 7 AND n = 2;
+        INSERT INTO leg (id, n, x) VALUES (7, 2, 99)"""
+    assert_peers_agree(sql, SCHEMA.format(on_delete="CASCADE"))

@@ -98,21 +98,27 @@ def check_returned_moves(markers: Markers, changes: ViewChanges, operations: lis
 def check_retained_children(
     backend: Backend, client_operations: list[Operation], putback_operations: list[Operation]
 ) -> None:
-    """Raise `StepError` if the origin's putbacks run an ON DELETE action from which its client kept a child.
+    """Raise `StepError` if the origin's putbacks run a foreign key's action on a child that its client kept.
 
-    A child that leaves a deleted parent for the next row with that key has no net change of its reference.
+    A child that leaves a deleted or moved parent for the next row with that key has no net change.
     So a receiver runs the action on it, and returns the result as a side effect.
     """
     for table in {name for name, old, _ in putback_operations if old} & backend.catalog.tables.keys():
         definition, columns = backend.catalog.tables[table], backend.layouts[table].columns
         for key in definition.foreign_keys:
             parent = key.parent_table
-            deleted = [old for name, old, new in client_operations if name == parent and old and not new]
-            if not deleted or key.on_delete in ("NO ACTION", "RESTRICT"):
+            parent_rows = [(old, new) for name, old, new in client_operations if name == parent and old]
+            if not parent_rows:
                 continue
-            deleted_keys = set(
-                map(build_getter(backend.layouts[parent].columns, key.parent_columns), deleted)
-            )
+            get_key = build_getter(backend.layouts[parent].columns, key.parent_columns)
+            vacated_keys = {
+                get_key(old)
+                for old, new in parent_rows
+                if (key.on_update if new else key.on_delete) not in ("NO ACTION", "RESTRICT")
+                and not (new and get_key(new) == get_key(old))
+            }
+            if not vacated_keys:
+                continue
             get_reference = build_getter(columns, key.columns + definition.primary_key)
             removed, restored = set[Row](), set[Row]()
             for index, (name, old, new) in enumerate(client_operations + putback_operations):
@@ -124,11 +130,11 @@ def check_retained_children(
                 if index < len(client_operations):
                     if before:
                         removed.add(before)
-                    if after and after in removed and after[: len(key.columns)] in deleted_keys:
+                    if after and after in removed and after[: len(key.columns)] in vacated_keys:
                         restored.add(after)
                 elif before in restored:
                     message = (
-                        f"deleting a row of {parent} would delete or change a retained row of {table} at "
-                        "another member. Reuse the deleted key in a separate transaction"
+                        f"vacating a key of {parent} would delete or change a retained row of {table} at "
+                        "another member. Reuse that key in a separate transaction"
                     )
                     raise StepError(PUTBACK_MISMATCH, message)
