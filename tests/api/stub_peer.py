@@ -38,6 +38,9 @@ class StubReader:
         self.peer = peer
         self.wal_filename = os.devnull
 
+    def is_indexed(self, *_):
+        return False
+
     def begin_snapshot(self):
         return 0
 
