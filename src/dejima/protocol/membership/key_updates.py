@@ -58,6 +58,9 @@ class KeyUpdates:
         """The old keys. No other change may touch their rows, even if the update is refused."""
         self._ambiguities: list[str] = []
         """Why a row could get the private data of another."""
+        self.late_source = ""
+        """If set, planning stops at the first table with private data, and sets `needs_other_source`."""
+        self.needs_other_source = False
         self.new_entries: list[tuple[str, bytes]] = []
         """Once the database has these, no later resynchronization repeats a commit of the key history."""
         self.is_planned = False
@@ -79,6 +82,9 @@ class KeyUpdates:
                 )
                 if trial.steps[0].refusal is None:
                     continue
+                if self.late_source:
+                    self.needs_other_source = True
+                    return
                 yield from self._plan_table(table, table_changes, set(reused_keys))
                 if table in uncovered_tables:
                     self._ambiguities.append(

@@ -256,14 +256,16 @@ class Resynchronizer:
             digests = receiver.queue.copy.digests or {}
             changed_tables = [table for table in chunk.ranges if digests.get(table)]
             is_late = commit_time < history.start_time
-            if changed_tables and is_late and (name, receiver.source) not in self._late_members:
-                self._late_members.add((name, receiver.source))
-                self._end_pass(name, receiver)
-                return False
             is_old = 0 < commit_time < history.read_time - retention_seconds
             has_gap = is_late or is_old or commit_time < history.expiry_time
             plan = self._key_updates[name] = KeyUpdates(name, self._base_rows)
+            if changed_tables and is_late and (name, receiver.source) not in self._late_members:
+                plan.late_source = receiver.source
             self._jobs.run_procedure(plan.plan_updates(history, changed_tables if has_gap else ()))
+        if plan.needs_other_source:
+            del self._key_updates[name]
+            self._late_members.add((name, plan.late_source))
+            self._end_pass(name, receiver)
         return plan.is_planned
 
     def _rank_source(self, name: str, member: str) -> tuple[bool, bool]:
