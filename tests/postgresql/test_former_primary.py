@@ -180,6 +180,34 @@ def test_start_waits_while_a_promoted_copy_lacks_commits_of_its_source(servers, 
     assert cluster.query_rows(find_primary(cluster, ["a"]), SELECT_WRITES) == [(1, 1)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a directly created table is not counted")
+def test_start_waits_while_a_promoted_copy_lacks_a_directly_created_table(servers, start_alliance):  # noqa: F811
+    promoted, source, url = servers
+    cluster = start_alliance(create_note_alliance("ab", database=url))
+    promote_copy(promoted, source)
+    with psycopg.connect(source.url) as connection:
+        connection.execute("CREATE TABLE receipt (id int PRIMARY KEY); INSERT INTO receipt VALUES (1)")
+    cluster.stop_node("a")
+
+    assert_start_waits(cluster, "both accept writes")
+
+    promoted.stop()
+    assert cluster.query_rows(find_primary(cluster, ["a"]), "SELECT id FROM receipt") == [(1,)]
+
+
+def test_start_prefers_a_promoted_copy_if_all_tables_are_managed(servers, start_alliance):  # noqa: F811
+    promoted, former, url = servers
+    cluster = start_alliance(create_note_alliance("ab", database=url))
+    promote_copy(promoted, former)
+    cluster.commit_when_available("a", UPDATE_ITEM)
+    cluster.stop_node("a")
+
+    cluster.start_node("a")
+
+    insert_note(cluster)
+    assert promoted.query_rows(SELECT_WRITES) == [(1, 1)]
+
+
 def test_start_skips_a_former_primary_at_the_last_address(promoted_servers, start_alliance):
     former, current, url, fail_over = promoted_servers
     fail_over(cluster := start_alliance(create_note_alliance("ab", database=url, exempt_tables=["note"])))
