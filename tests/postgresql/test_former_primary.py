@@ -180,7 +180,6 @@ def test_start_waits_while_a_promoted_copy_lacks_commits_of_its_source(servers, 
     assert cluster.query_rows(find_primary(cluster, ["a"]), SELECT_WRITES) == [(1, 1)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a directly created table is not counted")
 def test_start_waits_while_a_promoted_copy_lacks_a_directly_created_table(servers, start_alliance):  # noqa: F811
     promoted, source, url = servers
     cluster = start_alliance(create_note_alliance("ab", database=url))

@@ -12,13 +12,14 @@ from dejima.database.metadata import TIMELINES
 from dejima.database.postgresql.connection import Connection, list_addresses, open_probe
 from dejima.database.postgresql.errors import ServerError
 from dejima.database.postgresql.pinned_url import PinnedUrl, ServerIdentity
-from dejima.database.postgresql.queries import COMMITS_TABLE, OWN_SCHEMA
+from dejima.database.postgresql.queries import COMMITS_TABLE, OWN_SCHEMA, RELATIONS
 from dejima.database.timelines import TimelineHistory
 from dejima.errors import DatabaseUnavailableError, StorageError
 
 _LINEAGE_SQL = f"""SELECT concat(system_identifier, ':', to_regclass('{COMMITS_TABLE}')::oid)
 FROM pg_catalog.pg_control_system()"""
-_STATE_SQL = f"""SELECT coalesce(max(position), 0), (SELECT value FROM {OWN_SCHEMA}.metadata WHERE name = $1)
+_STATE_SQL = f"""SELECT coalesce(max(position), 0), (SELECT value FROM {OWN_SCHEMA}.metadata WHERE name = $1),
+    EXISTS (SELECT FROM ({RELATIONS}) AS r WHERE oid = root AND relkind IN ('r', 'p') AND NOT is_guarded)
 FROM {COMMITS_TABLE}"""
 
 
@@ -28,6 +29,8 @@ class _Candidate(NamedTuple):
     position: int = 0
     history: bytes | None = None
     """The encoded `TimelineHistory`, which each start of the peer changes."""
+    has_unguarded_tables: bool = False
+    """A directly created table is unmanaged until the next start, whatever the configuration."""
 
     def is_ancestor_of(self, server: ServerIdentity, lineage: str) -> bool:
         """Return whether `server`, which has `lineage`, is a promoted physical copy of this database."""
@@ -84,7 +87,7 @@ def _select_promoted_copy(candidates: list[_Candidate], has_unmanaged_tables: bo
     selected, *others = candidates
     for other in others:
         if selected.is_ancestor_of(other.server, other.lineage) and other.history == selected.history:
-            if has_unmanaged_tables:
+            if has_unmanaged_tables or selected.has_unguarded_tables:
                 raise DatabaseUnavailableError(
                     f"{selected.server.host}:{selected.server.port} and its promoted copy "
                     f"{other.server.host}:{other.server.port} both accept writes, at positions "
