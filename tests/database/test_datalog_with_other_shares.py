@@ -82,7 +82,6 @@ def test_request_is_not_split_if_its_parts_write_other_rows(open_member, define_
     assert get_refusal_code(member, EXCHANGE) == "unique_violation"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no putback runs for a row that the view shows")
 @in_both_orders
 def test_requested_null_is_rejected_if_another_share_writes_it(open_member, define_cabs, order):
     seat_share = define_share("seats.t", "id, seats", "SELECT id, seats FROM cab")

@@ -39,3 +39,30 @@ def test_change_from_another_group_may_return_through_a_cycle():
     link = Share("link", "entry", VIEW)
     scenario = create_rule_scenario(a=(SCHEMA, MAP_SHARE, link), b=DATALOG_PEER, c=(SCHEMA, link, POOL_SHARE))
     assert collect_statuses(scenario, range(-20, 0)) == {"committed"}
+
+
+UNCONSTRAINED_SHARE = Share("pool", "entry", datalog="pool.dl", datalog_text=RULES.partition("_|_")[0])
+UNCONSTRAINED_PEER = SCHEMA, MAP_SHARE, UNCONSTRAINED_SHARE
+
+
+@pytest.mark.parametrize("value", ["NULL WHERE id = 1", "NULL", "nullif(id, 1)", "nullif(id, 4)"])
+@pytest.mark.parametrize(
+    "settings", [Settings(), Settings(large_transaction_rows=2, chunk_rows=2)], ids=["inline", "packed"]
+)
+def test_null_from_a_sender_with_two_groups_is_rejected(settings, value):
+    scenario = create_rule_scenario(settings, a=(SCHEMA, MAP_SHARE, POOL_SHARE), b=UNCONSTRAINED_PEER)
+    assert collect_statuses(scenario, range(5, 9)) == {"committed"}
+    assert collect_statuses(scenario, [value] * 12) == {"rejected"}
+
+
+def test_null_from_another_group_may_return_through_a_cycle():
+    link = Share("link", "entry", VIEW)
+    scenario = create_rule_scenario(
+        a=(SCHEMA, MAP_SHARE, link), b=UNCONSTRAINED_PEER, c=(SCHEMA, link, POOL_SHARE)
+    )
+    assert collect_statuses(scenario, ["NULL", 1] * 10) == {"committed"}
+
+
+def test_datalog_member_may_send_its_own_null_to_two_groups():
+    scenario = create_rule_scenario(a=UNCONSTRAINED_PEER, b=(SCHEMA, MAP_SHARE, POOL_SHARE))
+    assert collect_statuses(scenario, ["NULL", 1] * 6) == {"committed"}

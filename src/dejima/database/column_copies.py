@@ -166,7 +166,9 @@ class ColumnCopyRunner:
         images[image_key] = new
         unwritten.append(operation)
         self._executor.add_operation_locks((operation,), self._executor.locks)
-        return Accepted([operation], changes)
+        return Accepted(
+            [operation], changes, constrained_groups=self._runner.list_constrained_groups(changes)
+        )
 
     def _find_delegated_plan(self, step: Step, plan: CopyPlan, change: RowChange) -> CopyPlan | None:
         """Return the plan of `step.prediction`, if both it and `step.expected` yield `change`."""

@@ -104,7 +104,7 @@ class Accepted(Struct, gc=False):
     key_changes: Sequence[KeyChanges] | None = None
     """Set for a large step, whose `changes` are packed and omit the incoming ones."""
     constrained_groups: tuple[str, ...] = ()
-    """The groups with `Putback.has_request_constraints`, which may reject a request for one of `changes`."""
+    """The groups whose Datalog share may reject a request for one of `changes`."""
     refusal: ClassVar[None] = None
 
     def get_net_changes(self) -> dict[str, list[RowChange]]:

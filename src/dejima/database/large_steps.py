@@ -61,7 +61,7 @@ class TrialMerger(PackedEffects):
         """`source_chunk` is the packed form of `step`. An equal chunk of the result shares its memory."""
         self.known_chunks[source_chunk] = source_chunk
         self.add_step(step, result.operations, result.changes)
-        self.constrained_groups = self.constrained_groups or result.constrained_groups
+        self.constrained_groups = tuple({*self.constrained_groups, *result.constrained_groups})
         merge_side_effects(self.side_effects, (result.side_effects or {}).items())
         for merged, added in (
             (self.awaited_groups, result.awaited_groups),

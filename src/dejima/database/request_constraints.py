@@ -2,9 +2,15 @@
 
 from collections.abc import Collection, Iterator
 
+from dejima.changes import RowChange
 from dejima.database.key_updates import Request
 from dejima.database.shares import SharedView
 from dejima.rules.putbacks.form import OverlappedRequest
+
+
+def has_new_null(change: RowChange) -> bool:
+    """Return whether the new row of `change` has a NULL, which every Datalog share rejects in a request."""
+    return None in (change[3] or ())
 
 
 def iterate_overlapped_requests(
@@ -17,7 +23,10 @@ def iterate_overlapped_requests(
     views = dict(requests)
     for view in views:
         groups = joint_groups if view.group in joint_groups else (view.group,)
-        if not view.putback.has_request_constraints:
+        if not view.putback.program or not (
+            view.putback.has_request_constraints
+            or any(any(map(has_new_null, changes)) for each, changes in requests if each is view)
+        ):
             continue
         if other_views := [
             other

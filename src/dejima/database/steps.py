@@ -40,7 +40,7 @@ from dejima.database.projections import ViewChanges, add_group_changes
 from dejima.database.putbacks import check_net_changes, run_putbacks, write_shared_table
 from dejima.database.refusals import StepError, build_row_limit_error
 from dejima.database.repeated_deletions import find_repeated_deletions
-from dejima.database.request_constraints import iterate_overlapped_requests
+from dejima.database.request_constraints import has_new_null, iterate_overlapped_requests
 from dejima.database.request_order import postpone_covered_requests
 from dejima.database.row_rules import RejectCheck
 from dejima.database.shares import SharedView
@@ -68,7 +68,8 @@ class StepRunner:
         self._constrained_views = [view for view in views.values() if view.putback.constrained_tables]
         checked_views = [view for view in views.values() if view.putback.has_request_constraints]
         self._constrained_groups = tuple(view.group for view in checked_views)
-        self._request_programs = [view.putback.program for view in checked_views if view.putback.program]
+        self._request_programs = [view.putback.program for view in views.values() if view.putback.program]
+        self._datalog_tables = [name for name, view in self.views.items() if view.putback.program]
         self._has_preconditions = any(view.preconditions for view in views.values())
         self._uses_origin = bool(executor.backend.origin_readers)
         self._executor = executor
@@ -231,7 +232,16 @@ class StepRunner:
                 changes, [] if rounds else requests[:1] if step.prediction else requests, markers, operations
             )
         add_group_changes(changes, result.changes)
+        result.constrained_groups = self.list_constrained_groups(result.changes)
         return result
+
+    def list_constrained_groups(self, changes: dict[str, list[RowChange]]) -> tuple[str, ...]:
+        """Return `Accepted.constrained_groups` for a step with `changes`."""
+        groups = self._constrained_groups
+        for group, table in self._datalog_tables:
+            if any(change[0] == table and has_new_null(change) for change in changes.get(group, ())):
+                groups += (group,)
+        return groups
 
     def _check_side_effects(
         self, step: Step, effects: SideEffects, changes: ViewChanges, result: Accepted

@@ -280,7 +280,7 @@ class Cascade:
         groups: dict[str, StepChanges] = {}
         for index, result in results.items():
             if type(result) is Accepted and result.constrained_groups:
-                self._constrained_groups = result.constrained_groups
+                self._constrained_groups = tuple({*self._constrained_groups, *result.constrained_groups})
             for group, changes in result.changes.items():
                 for change in changes:
                     if (entry := (group, index, change)) not in told:

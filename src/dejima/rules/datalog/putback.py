@@ -5,7 +5,7 @@ rule gains or loses through the change need to be considered.
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from dejima.changes import Row
 from dejima.config.model import SharedTable
@@ -184,8 +184,7 @@ class DatalogPutback:
     ) -> list[Write]:
         removed = {self._reorder_row(old): None for old, _ in changes if old}
         added = {self._reorder_row(new): None for _, new in changes if new}
-        if any(None in row for row in added):
-            raise create_rejection(PUTBACK_REJECTED, f"the putback of {self._table_name} rejects NULL")
+        self._reject_nulls(added)
         for row in removed.keys() & added.keys():  # A row takes the key of an equal row.
             del removed[row], added[row]
         updates = [(self._reorder_row(old), self._reorder_row(new)) for old, new in changes if old and new]
@@ -198,6 +197,10 @@ class DatalogPutback:
         if checks_view:
             self._check_side_effects(context)
         return list(self._sorter.sort_writes(writes))
+
+    def _reject_nulls(self, rows: Iterable[Row]) -> None:
+        if any(None in row for row in rows):
+            raise create_rejection(PUTBACK_REJECTED, f"the putback of {self._table_name} rejects NULL")
 
     def _check_side_effects(self, context: Context) -> None:
         """The caller checks that the view shows the requested changes. PutGet also forbids any other."""
@@ -224,8 +227,10 @@ class DatalogPutback:
         execute: Execute,
     ) -> None:
         """Check `request`, after any putbacks have executed it as `base_changes`."""
-        assert self._checker
         rows_by_key, shared_columns = request
+        self._reject_nulls(filter(None, rows_by_key.values()))
+        if not self._checker:
+            return
         rows = {key: row and self._reorder_row(row) for key, row in rows_by_key.items()}
         changes = {name: base_changes[name] for name in self._sources if name in base_changes}
         row_counts = self._count_rows(changes, execute)
