@@ -20,8 +20,19 @@ the symbol counts. A one-row trial that names such a column took 2.3 and 2.9 ms 
 statement's. So a statement that names an operand and has the characters of an operator's symbol, or uses a view with that operator, locks
 the tables that it scans as a whole. Concurrent statements of that kind conflict. That cost was not measured.
 
-**Open.** That omits casts and the operators of operator families, such as `=`, or nearly every statement on such a column would lock its table.
-PostgreSQL's own indexes are wrong if such an operator reads a table. An operand that only `*` names is not audited.
+**Casts and index operators.** That first omitted casts and the operators of operator families, which left a write skew. They need no
+symbol: an assignment, `IN` or `ORDER BY` runs them. So a statement locks the tables that it scans if it names their type, or a column of
+it together with that column's table. The operators and casts of PostGIS are exempt: in the library of version 3.3.2, the query texts
+name only `spatial_ref_sys` and the tables of its long-transaction trigger.
+
+For any other unlisted extension, an update by primary key that names such a column now conflicts with every write to its table. If the
+key has that type, that is every lookup in a transaction. The throughput was not measured. The tests check the audit's scope and the
+conflicts, with functions that run no query (`tests/postgresql/test_known_hidden_reads.py`).
+
+**Option rejected on reading.** Locking only if the report has more scans than the statement explains: the server can skip the
+statement's own scan, and a hidden scan would then count as that one.
+
+**Open.** An operand that only `*` names is not audited (`test_audit_covers_an_operand_that_only_a_star_selects`).
 
 **Test.** `tests/postgresql/test_hidden_reads.py::test_compiled_immutable_function_of_an_extension_locks_the_table_that_it_reads`, and the
 tests after it

@@ -84,7 +84,7 @@ JOIN pg_depend ON refclassid = 'pg_proc'::regclass AND refobjid = function.oid
         SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND deptype = 'e'))
 WHERE classid IN ('pg_operator'::regclass, 'pg_cast'::regclass, 'pg_type'::regclass)
     OR classid = 'pg_constraint'::regclass AND objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0)
-UNION ALL SELECT kind, name, '' FROM function JOIN (
+UNION ALL SELECT kind, name, relation_name FROM function JOIN (
     SELECT oid, oprcode::oid, oprname, ARRAY[oprleft, oprright] FROM pg_operator
     UNION ALL SELECT oid, castfunc, '', ARRAY[castsource, casttarget] FROM pg_cast
 ) AS caller (oid, function_oid, symbol, types) ON function_oid = function.oid, LATERAL (
@@ -93,18 +93,23 @@ UNION ALL SELECT kind, name, '' FROM function JOIN (
         UNION SELECT derived.oid, derived.typname FROM operand
         JOIN pg_depend ON (refclassid, refobjid) = ('pg_type'::regclass, operand.oid)
         JOIN pg_type AS derived ON (derived.tableoid, derived.oid) = (classid, objid)),
-    indexed AS (SELECT FROM pg_amop WHERE amopopr = caller.oid)
-    SELECT 'symbol', symbol WHERE NOT EXISTS (TABLE operand)
-    UNION SELECT 'unindexed symbol', symbol WHERE symbol <> '' AND NOT EXISTS (TABLE indexed)
-    UNION SELECT 'operand', typname FROM operand
-    UNION SELECT 'operand', attname FROM operand
+    implicit AS (SELECT WHERE symbol = '' OR caller.oid IN (SELECT amopopr FROM pg_amop)),
+    operand_kind (kind) AS (SELECT 'operand' UNION SELECT 'implicit operand' FROM implicit)
+    SELECT 'symbol', symbol, '' WHERE NOT EXISTS (TABLE operand)
+    UNION SELECT 'explicit symbol', symbol, '' WHERE NOT (EXISTS (TABLE operand) AND EXISTS (TABLE implicit))
+    UNION SELECT kind, typname, '' FROM operand_kind, operand
+    UNION SELECT kind, attname, CASE WHEN relkind IN ('r', 'p') THEN relname::text ELSE '' END
+    FROM operand_kind, operand
     JOIN pg_depend ON refclassid = 'pg_type'::regclass AND refobjid = operand.oid
     JOIN pg_attribute ON (attrelid, attnum) = (objid, objsubid)
-    UNION SELECT CASE WHEN EXISTS (TABLE indexed) THEN 'operand' ELSE 'unindexed view' END, relname
+    JOIN pg_class ON pg_class.oid = attrelid
+    UNION SELECT 'implicit operand', relname, ''
     FROM pg_depend JOIN pg_rewrite AS rule ON rule.oid = objid
     JOIN pg_class ON pg_class.oid = ev_class
     WHERE (refclassid, refobjid) = ('pg_operator'::regclass, caller.oid)
-) AS uses (kind, name) WHERE lanname = 'c'
+) AS uses (kind, name, relation_name) WHERE lanname = 'c' AND function.oid NOT IN (
+    SELECT objid FROM pg_depend JOIN pg_extension AS extension ON extension.oid = refobjid
+    WHERE classid = 'pg_proc'::regclass AND deptype = 'e' AND extname = 'postgis')
 UNION ALL SELECT 'view', relname, to_json(ARRAY(
     SELECT coalesce(proname, used.relname) FROM pg_depend
     LEFT JOIN pg_proc ON (pg_proc.tableoid, pg_proc.oid) = (refclassid, refobjid)
@@ -123,7 +128,9 @@ FROM pg_policy AS policy JOIN pg_class ON pg_class.oid = polrelid"""
 An extension's compiled IMMUTABLE operators are not implicit, or every statement would lock whole tables.
 A statement is audited if it names an operand: their type, its arrays and domains, a column of those, or a
 view that uses them. For operands of built-in types, it is audited if it has the characters of the symbol.
-Only an operator outside all operator families, which no index relies on, may read the statement's own tables.
+With those characters, the audit also covers the statement's own tables. An implicit operand needs no symbol:
+it is such a view, or belongs to a cast or an operator family, which an assignment or ORDER BY can run.
+The operators and casts of PostGIS read only `spatial_ref_sys`, which is unmanaged.
 """
 
 _WRITE_WORDS = ("insert", "update", "delete", "merge", "copy", "constraints")
@@ -265,8 +272,8 @@ class Auditor:
         calls_writer = not called.isdisjoint(_WRITE_WORDS)  # Its table may be newer than the peer's schema.
         may_bypass_capture = calls_writer or (is_write and self._has_unguarded_target(word_list, reached))
         uses_operator = not reached.isdisjoint(code.operands) or any(map(reached.issuperset, code.symbols))
-        if not reached.isdisjoint(code.unindexed_views) or (
-            uses_operator and any(map(reached.issuperset, code.unindexed_symbols))
+        if any(map(reached.issuperset, code.implicit_operands)) or (
+            uses_operator and any(map(reached.issuperset, code.explicit_symbols))
         ):
             reachable_tables = reachable_tables.union(
                 *(self._linked_tables[name] for name in self._find_tables(reached))
@@ -376,13 +383,13 @@ class _MemberCode:
         self.implicit_functions: set[str] = set()
         self.operands: set[str] = set()
         self.symbols: set[str] = set()
-        self.unindexed_symbols: set[str] = set()
-        self.unindexed_views: set[str] = set()
+        self.explicit_symbols: set[str] = set()
+        self.implicit_operands: set[tuple[str, ...]] = set()
+        """Each has its name, and a table's column also that of its table."""
         operator_uses = {
             "operand": self.operands,
             "symbol": self.symbols,
-            "unindexed symbol": self.unindexed_symbols,
-            "unindexed view": self.unindexed_views,
+            "explicit symbol": self.explicit_symbols,
         }
         self.opaque_functions: set[str] = set()
         """They can access objects that they do not name."""
@@ -393,6 +400,8 @@ class _MemberCode:
                 definitions.setdefault(name, set()).update(filter(None, json.decode(text)))
             elif kind == "implicit":
                 self.implicit_functions.add(name)
+            elif kind == "implicit operand":
+                self.implicit_operands.add((name, text) if text else (name,))
             elif kind in operator_uses:
                 operator_uses[kind].add(name)
             else:
