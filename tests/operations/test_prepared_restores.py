@@ -95,3 +95,37 @@ def test_start_without_a_log_keeps_a_prepared_transaction(restore, tmp_path):
     wait_until(
         lambda: server.query_rows("SELECT name, body FROM label, note") == [("in the gap", "unmanaged")], 30
     )
+
+
+@pytest.mark.xfail(strict=True, reason="a start trusts a log that ends at the database's position")
+def test_start_with_an_old_log_keeps_a_prepared_transaction(servers, start_alliance, tmp_path):  # noqa: F811
+    restored, source, url = servers
+    cluster = start_alliance(create_note_alliance("ab", database=url, mirror="none", exempt_tables=["note"]))
+    directory = Path(cluster.manifest.nodes["a"].data_directory, "log")
+    cluster.commit_when_available("a", "UPDATE item SET value = value + 2")
+    cluster.stop_node("a")  # The log then has the outcome of that write.
+    cluster.start_node("a")
+    cluster.pause_node("a")
+    old_directory = shutil.copytree(directory, tmp_path / "old_log")
+    cluster.resume_node("a")
+    restored.copy_from(source)
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url) as connection:
+        connection.execute(UPDATE_ITEM)
+        connection.execute(INSERT_NOTE)
+        [(xid,)] = connection.execute("SELECT txid_current()").fetchall()
+    cluster.stop_node("a")
+    source.stop()
+    restored.recover_before_commit(source, xid)
+    [prepared_row] = restored.query_rows(PREPARED_QUERY)
+    complete_directory = shutil.move(directory, tmp_path / "complete_log")
+    shutil.move(old_directory, directory)
+
+    cluster.start_node("a", wait=False)
+    wait_until(lambda: "fenced" in str(cluster.read_log("a")), 30)
+    cluster.stop_node("a")
+
+    assert restored.query_rows(PREPARED_QUERY) == [prepared_row]
+    shutil.rmtree(directory)
+    shutil.move(complete_directory, directory)
+    cluster.start_node("a")
+    assert cluster.query_rows("a", "SELECT body FROM note") == [("unmanaged",)]
