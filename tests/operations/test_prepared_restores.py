@@ -7,6 +7,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from dejima.tools.endpoints import find_peer_launch
+from tests.operations.test_replaced_primary import prepare_marker
 from tests.postgresql.test_server_selection import INSERT_NOTE, UPDATE_ITEM, servers  # noqa: F401
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
@@ -97,7 +99,6 @@ def test_start_without_a_log_keeps_a_prepared_transaction(restore, tmp_path):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="a start trusts a log that ends at the database's position")
 def test_start_with_an_old_log_keeps_a_prepared_transaction(servers, start_alliance, tmp_path):  # noqa: F811
     restored, source, url = servers
     cluster = start_alliance(create_note_alliance("ab", database=url, mirror="none", exempt_tables=["note"]))
@@ -129,3 +130,19 @@ def test_start_with_an_old_log_keeps_a_prepared_transaction(servers, start_allia
     shutil.move(complete_directory, directory)
     cluster.start_node("a")
     assert cluster.query_rows("a", "SELECT body FROM note") == [("unmanaged",)]
+
+
+@pytest.mark.parametrize("has_new_table", [False, True])
+def test_start_with_a_complete_log_rolls_back_an_unlogged_transaction(start_alliance, has_new_table):
+    cluster = start_alliance(create_note_alliance("ab", database="postgresql"))
+    cluster.stop_node("a")
+    url = find_peer_launch(cluster.directory, "a").database_url
+    prepare_marker(url, "aborted", "LOCK item IN ROW EXCLUSIVE MODE; SELECT FROM item FOR UPDATE")
+    if has_new_table:  # Its guards need the lock of `item`.
+        with psycopg.connect(url) as connection:
+            connection.execute("CREATE TABLE label (name text PRIMARY KEY)")
+
+    cluster.start_node("a", wait=False)
+
+    cluster.commit_when_available("b", UPDATE_ITEM)
+    assert cluster.query_database("a", f"{PREPARED_QUERY} WHERE database = current_database()") == []

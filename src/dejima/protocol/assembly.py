@@ -276,6 +276,7 @@ class PeerAssembly:
             create_status, clock, outbox, detector, transactions, attempts, hot_keys, links
         )
         self._is_checking_server = False
+        self._unlogged_prepared_ids: list[str] = []
         self._handlers = {name: self._create_peer_handlers()}
         """By sender, for the nodes that have sent a message."""
         self._witness_handlers = self._create_witness_handlers()

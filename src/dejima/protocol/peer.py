@@ -1,14 +1,14 @@
 """A peer: passes the events of its driver and its clients to the components, and runs their work queues."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
 from dejima.changes import LockSet
 from dejima.config.model import FAILOVER_TIMEOUT_SECONDS, Alliance
 from dejima.database.interface import Commit
-from dejima.database.jobs import CheckServer, Procedure
+from dejima.database.jobs import CheckServer, DiscardPrepared, Procedure
 from dejima.protocol import messages
 from dejima.protocol.apply.queue import QueuedCommit
 from dejima.protocol.assembly import PeerAssembly
@@ -50,6 +50,10 @@ class Peer(PeerAssembly):
     def set_trial_concurrency(self, job_count: int) -> None:
         """Tell how many trial jobs the driver can run at once without slowing each other."""
         self._runner.concurrent_job_count = job_count
+
+    def discard_when_ready(self, transaction_ids: Iterable[str]) -> None:
+        """Roll back prepared transactions without a log record, once the log is known to be complete."""
+        self._unlogged_prepared_ids += transaction_ids
 
     def submit_server_check(self) -> None:
         """Emit a `CheckServer` job, unless one is running."""
@@ -132,6 +136,8 @@ class Peer(PeerAssembly):
             self._vouching.send_heartbeats()
         if self._clock.run_timers():
             self._run_until_idle()
+        while self._unlogged_prepared_ids and self.is_ready():
+            self._jobs.submit_job(DiscardPrepared(self._unlogged_prepared_ids.pop()), lambda _: None)
         if self.reconfiguration.is_active:
             self.reconfiguration.advance_changes()
             self._run_until_idle()

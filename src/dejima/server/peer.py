@@ -105,6 +105,7 @@ async def start_peer(
     secret = read_idempotency_secret(Path(launch.private_key_file))
     peer = Peer(files, managed_database, scans, recovery.state, secret, Random(), time.time())
     peer.set_trial_concurrency(1 + launch.trial_workers)  # The server runs one job while workers compute.
+    peer.discard_when_ready(storage.unlogged_prepared_ids)
     path = get_replaced_rows_path(launch.data_directory)
     peer.reconfiguration.resynchronizer.save_rows = lambda rows: append_replaced_rows(
         path, scans.get_catalog(), rows

@@ -75,6 +75,8 @@ class PeerStorage:
         self._ends_other_writers = False
         self._unknown_prepared_ids: set[str] = set()
         """Prepared before the last check that this replica is the primary, and so not by a successor."""
+        self.unlogged_prepared_ids: set[str] = set()
+        """Prepared without a log record. They were aborted, unless the log turns out to be stale."""
         self._is_database_known = False
         """`managed_database` has been opened, so any later adapter must have its position."""
         self._written_history: TimelineHistory | None = None
@@ -218,7 +220,7 @@ class PeerStorage:
     def _open_database(self, standbys: Sequence[Mirror], accepts_gap: bool) -> ManagedDatabase:
         """An aborted transaction that the server still holds as prepared could block the replay."""
         copy = merge_copies(self.local, self.mirror, *standbys)
-        self._is_database_known = False
+        self._is_database_known, self.unlogged_prepared_ids = False, set()
         with ExitStack() as cleanup:
             database = cleanup.enter_context(closing(self.managed_database.take_over()))
             self._is_database_known = True
@@ -233,22 +235,20 @@ class PeerStorage:
                     self.check_resolved(transaction_ids)
                 if transaction_ids and not accepts_gap:
                     check_continuity(copy, database.position)
-                    if self._is_log_incomplete(database.position):
+                    state = recover_state(read_current_records(self.local))
+                    if _is_log_incomplete(state, database.position):
                         transaction_ids.clear()
+                    elif state.position == database.position and not state.prepared:
+                        # No apply precedes the end of the start, so their locks can stay until then.
+                        self.unlogged_prepared_ids = transaction_ids
                 if self._ends_other_writers and not transaction_ids <= self._unknown_prepared_ids:
                     self._unknown_prepared_ids = transaction_ids
                     raise DatabaseUnavailableError(
                         "the log lacks prepared transactions; checking that no other replica has taken over"
                     )
-                adapter.discard_prepared(transaction_ids)
+                adapter.discard_prepared(transaction_ids - self.unlogged_prepared_ids)
             cleanup.pop_all()
         return database
-
-    def _is_log_incomplete(self, database_position: int) -> bool:
-        """Return whether the log is empty, fenced or stale, so that it may lack a transaction's commit."""
-        state = recover_state(read_current_records(self.local))
-        identity = state.identity
-        return not identity.boot or bool(identity.fence_reason) or state.position < database_position
 
     def check_resolved(self, transaction_ids: set[str]) -> None:
         """Raise `DejimaError` if the open PostgreSQL database holds one of `transaction_ids` as prepared."""
@@ -416,6 +416,12 @@ class PeerStorage:
         from dejima.database.postgresql.installation import is_installed
 
         return not is_installed(self.database_url)
+
+
+def _is_log_incomplete(state: RecoveredState, database_position: int) -> bool:
+    """Return whether the log is empty, fenced or stale, so that it may lack a transaction's commit."""
+    identity = state.identity
+    return not identity.boot or bool(identity.fence_reason) or state.position < database_position
 
 
 def _open_mirror(launch: PeerLaunch, identity: TlsIdentity) -> Mirror | None:
