@@ -4,6 +4,7 @@ import asyncio
 import re
 from contextlib import closing, suppress
 from datetime import date, time
+from decimal import Decimal
 from unittest.mock import patch
 from urllib.parse import urlsplit
 from uuid import UUID, uuid4
@@ -263,10 +264,43 @@ def test_columns_after_a_star_keep_their_types(cluster, connection, template):
         assert repr(tuple(row)[3:]) == "(True, 1, 0, True)"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a decimal quotient is a float")
-def test_decimal_quotient_keeps_more_than_53_bits(connection):
+@pytest.mark.parametrize(
+    ("expression", "divisor"),
+    [
+        ("sum(seats) / %s", 2),
+        ("sum(seats) / %s", "2"),
+        ("-seats / %s * -1", Decimal(2)),
+        ("seats / CAST(%s AS NUMERIC)", 2),
+        ("json_array(seats) ->> 0 / %s", Decimal(2)),
+    ],
+)
+def test_decimal_quotient_above_53_bits_is_refused(connection, expression, divisor):
+    sql = f"SELECT {expression} FROM car"
+    connection.execute("INSERT INTO car VALUES (%s, %s)", [KEY, 2**54 - 2])
+    assert connection.execute(sql, [divisor]).fetchall() == [(2**53 - 1,)]
+    connection.execute("UPDATE car SET seats = seats + 4")
+    with pytest.raises(psycopg.NotSupportedError, match="decimal quotient"):
+        connection.execute(sql, [divisor])
+
+
+def test_division_of_a_json_value_and_a_decimal_keeps_its_fraction(connection):
+    sql = "SELECT '[5]' ->> 0 / %s, %s / json_extract('[5]', '$[0]'), '[5]' ->> 0 / %s"
+    row = connection.execute(sql, [Decimal(4), Decimal(4), 4]).fetchone()
+    assert list(map(float, row)) == [1.25, 0.8, 1]
+
+
+def test_rounded_decimal_quotient_is_not_stored_over_http(cluster, connection):
     connection.execute("INSERT INTO car VALUES (%s, %s)", [KEY, 2**54 + 2])
-    assert connection.execute("SELECT sum(seats) / %s FROM car", [2]).fetchall() == [(2**53 + 1,)]
+    statement = Statement("UPDATE car SET seats = seats / :divisor", {"divisor": Decimal(2)})
+    with create_client(cluster) as client, pytest.raises(InvalidError, match="decimal quotient"):
+        client.execute_transaction([statement])
+    assert connection.execute("SELECT seats FROM car").fetchall() == [(2**54 + 2,)]
+
+
+def test_integer_and_float_quotients_may_exceed_53_bits(connection):
+    connection.execute("INSERT INTO car VALUES (%s, %s)", [KEY, 2**54 + 2])
+    sql = "SELECT CAST(sum(seats) AS BIGINT) / %s, CAST(sum(seats) AS REAL) / %s, sum(seats) / %s FROM car"
+    assert connection.execute(sql, [2, Decimal(2), 2**50]).fetchall() == [(2**53 + 1, 2.0**53, 16)]
 
 
 @pytest.mark.parametrize(

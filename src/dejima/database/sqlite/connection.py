@@ -5,7 +5,12 @@ import apsw
 from dejima.database import waiting
 from dejima.database.origin import ORIGIN_FUNCTION
 from dejima.database.refusals import FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, StepError
-from dejima.database.sqlite.arithmetic import OPERAND_FUNCTION, check_operand
+from dejima.database.sqlite.arithmetic import (
+    OPERAND_FUNCTION,
+    QUOTIENT_FUNCTION,
+    check_operand,
+    check_quotient,
+)
 from dejima.database.sqlite.collations import register_collations
 from dejima.database.sqlite.damage import is_corruption, mark_corrupt
 from dejima.database.sqlite.spellings import REFUSAL_FUNCTION, refuse_spelling
@@ -44,6 +49,7 @@ def open_connection(filename: str, flags: int) -> apsw.Connection:
     connection.config(apsw.SQLITE_DBCONFIG_ENABLE_QPSG, 1)
     register_collations(connection)
     connection.create_scalar_function(OPERAND_FUNCTION, check_operand, 1, deterministic=True)
+    connection.create_scalar_function(QUOTIENT_FUNCTION, check_quotient, 1, deterministic=True)
     connection.create_scalar_function(REFUSAL_FUNCTION, refuse_spelling, 1)
     connection.create_scalar_function(ORIGIN_FUNCTION, lambda *_: None, 0)  # ALTER TABLE checks triggers.
     return connection

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
 from msgspec import Struct
 
+from dejima.api.postgres.emulation.arithmetic import rewrite_arithmetic
 from dejima.api.postgres.emulation.inference import Description, describe_statement
 from dejima.api.postgres.emulation.spellings import (
     SPELLED_TYPES,
@@ -78,18 +79,23 @@ class Use(NamedTuple):
             return None
         return TIME_COLLATION if type_name == "time" else _COLLATION
 
+    def needs_float(self, type_name: str) -> bool:
+        """Return whether a number of `type_name` is in a division that must not truncate."""
+        if type_name == "decimal":
+            return self.is_in_division or self.is_in_untyped_division
+        return type_name == "integer" and self.is_in_division
+
     def convert_value(self, value: Any, type_name: str) -> Any:
         """Return what to bind for `value`, which has `type_name`."""
         if type_name == "integer":
-            return float(value) if self.is_in_division and type(value) is int else value
+            return float(value) if self.needs_float(type_name) and type(value) is int else value
         if type(value) is not str or type_name in SPELLED_TYPES:
             return value
         if type_name == "decimal":
             if self.type_name in ("text", "varchar"):
                 return value
             number = convert_numeric(value)
-            is_fractional = self.is_in_division or self.is_in_untyped_division
-            return float(number) if is_fractional and type(number) is int else number
+            return float(number) if self.needs_float(type_name) and type(number) is int else number
         with suppress(InvalidValueError):
             instant: str = canonicalize_value(value, ColumnType.TIMESTAMP)
             if self.type_name == "date" and (instant.endswith(_MIDNIGHT_SUFFIX) or not self.is_compared):
@@ -118,6 +124,12 @@ class ParameterBinder(Struct, frozen=True):
     """The parameters that have no type, and are compared with a value to which SQLite converts nothing."""
     split_sql: str = ""
     """The statement with one parameter per use. If empty, it has that form already."""
+
+    def has_decimal_division(self, type_names: Mapping[str, str]) -> bool:
+        """Return whether a division makes a float of one of the parameters of `type_names`."""
+        return any(
+            use.needs_float(kind) for name, kind in type_names.items() for use in self.uses.get(name, ())
+        )
 
     def _bind_uuids(
         self, statement: Statement, names: Collection[str], resolver: SpellingResolver
@@ -349,4 +361,8 @@ def _bind_statement(
             f"SELECT {REFUSAL_FUNCTION}(:dejima_message)", parameters, statement.expected_row_count
         )
         return attach_original(refusing, statement)
-    return attach_original(binder.convert_statement(statement, type_names, resolved), statement)
+    sql = statement.sql
+    if binder.has_decimal_division(type_names):
+        sql = rewrite_arithmetic(reader, sql, (), decimal_types, checks_only_quotients=True)
+    rewritten = Statement(sql, statement.parameters, statement.expected_row_count)
+    return attach_original(binder.convert_statement(rewritten, type_names, resolved), statement)

@@ -113,8 +113,16 @@ class PreparedStatement:
             name for name, kind in self._find_converted_types().items() if kind in (*TEMPORAL_TYPES, "time")
         ]
         is_candidate = transactions.context.queries.read_inline(partial(may_need_rewrite, sql=sql))
-        if names or is_candidate:
-            return await transactions.call_reader(partial(rewrite_arithmetic, sql=sql, temporal_names=names))
+        divides_decimals = self._binder and self._binder.has_decimal_division(self._find_converted_types())
+        if names or is_candidate or divides_decimals:
+            rewrite = partial(
+                rewrite_arithmetic,
+                sql=sql,
+                temporal_names=names,
+                parameter_types=self._fractional_types,
+                checks_only_quotients=not (names or is_candidate),
+            )
+            return await transactions.call_reader(rewrite)
         return sql
 
     def _list_effective_oids(self) -> list[tuple[str, int]]:

@@ -164,7 +164,13 @@ class TypeResolver:
     def is_in_decimal_division(self, node: exp.Expr) -> bool:
         """Return whether `node` is a decimal that SQLite, given two integers, would divide as an integer."""
         division = _find_division(node)
-        return division is not None and self.get_type(division) == "decimal"
+        return division is not None and self.is_decimal_division(division)
+
+    def is_decimal_division(self, division: exp.Div) -> bool:
+        """A decimal operand also decides if the other one has no numeric type, as that of `->>`."""
+        if self.get_type(division) in (None, "json", "text"):
+            return "decimal" in map(self._division_resolver.get_type, division.iter_expressions())
+        return self.get_type(division) == "decimal"
 
     def is_in_untyped_division(self, node: exp.Expr) -> bool:
         """Return whether `node` is in a division for which an unknown type decides whether it truncates."""
