@@ -139,3 +139,28 @@ def test_snapshot_without_accepted_ddl_replaces_only_a_lost_database(start_allia
     cluster.start_node("a")
 
     assert cluster.query_rows("a", "SELECT id FROM note") == [(1,)]
+
+
+def test_replay_stops_at_the_direct_removal_of_a_migrations_trigger(start_alliance, tmp_path):
+    cluster = start_alliance(create_note_alliance("ab", mirror="none"))
+    cluster.stop_node("a")
+    database = list_storage_parts(cluster, "a")["database"]
+    backup = database.save_copy(tmp_path / "backup")
+    cluster.start_node("a")
+    (cluster.directory / "peers/a/migration.sql").write_text(
+        "CREATE TRIGGER keep_note BEFORE DELETE ON note BEGIN SELECT raise(ABORT, 'kept'); END"
+    )
+    run_command("reconfigure", cluster.directory).check_returncode()
+    cluster.stop_node("a")
+    cluster.query_database("a", "DROP TRIGGER keep_note")
+    cluster.start_node("a")
+    cluster.commit_when_available("a", "INSERT INTO note VALUES (1, 'kept')")
+    cluster.stop_node("a")
+
+    database.restore_copy(backup)
+    with pytest.raises(DejimaError, match="remove from table note: CREATE TRIGGER keep_note"):
+        cluster.start_node("a")
+    cluster.query_database("a", "DROP TRIGGER keep_note")
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT * FROM note") == [(1, "kept")]

@@ -168,7 +168,6 @@ def test_replay_stops_at_a_later_constraint_of_a_partition(cluster, tmp_path):
         cluster.start_node("a")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no commit separates both changes")
 def test_restore_keeps_the_direct_removal_of_a_migrations_trigger(cluster, tmp_path):
     def drop_trigger():
         with cluster.connect_database("a") as direct:

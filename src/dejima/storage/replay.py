@@ -85,7 +85,7 @@ def replay_records(
     Raises `LogGapError` at the first commit that does not follow the database's position or fit its schema.
     """
     stored_position = position = database.get_applied_position()
-    state = state or RecoveredState()
+    is_whole_segment, state = state is None, state or RecoveredState()
     batches: list[tuple[LogHeader | None, list[Commit]]] = []
     for record in records:
         header = state.header
@@ -98,11 +98,34 @@ def replay_records(
             position += 1
         elif state.position > position:
             raise _create_gap_error(stored_position, position + 1)
+        elif is_whole_segment and state.position == position and state.header is not None:
+            last_header = batches[-1][0] if batches else None
+            if state.header is not last_header:
+                batches.append((state.header, []))
     for header, commits in batches:
         if header is not None:
+            if not commits:
+                _adopt_present_definitions(database, header)
+                continue
             adopt_header(database, header, commits)
         stored_position += len(commits)
         apply_in_order(database, commits, stored_position, now)
+
+
+def _adopt_present_definitions(database: CommitStore, header: LogHeader) -> None:
+    """Store the definitions of `header` if `database` has them, as after a migration.
+
+    A later header that reverts them then differs from the stored ones. Missing definitions are no error,
+    because no commit depends on them.
+    """
+    history = read_history_with_definitions(database)
+    if (
+        history.definitions_version < header.history.definitions_version
+        and header.table_versions.items() <= compute_table_versions(database).items()
+        and not list_missing_changes(database, history, header.history)
+    ):
+        repeat_view_changes(database, history, header.history)
+        write_definitions(database, header.history)
 
 
 def adopt_header(database: CommitStore, header: LogHeader, commits: Sequence[Commit]) -> None:

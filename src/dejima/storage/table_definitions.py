@@ -19,7 +19,7 @@ if TYPE_CHECKING:
     from dejima.database.postgresql.database import PostgresqlDatabase
 
 MAX_DROPPED_VIEW_COUNT = 1024
-"""Later histories keep their names, because a replay skips each header that no commit follows."""
+"""Later histories keep their names, because a replay may skip a header that no commit follows."""
 
 _Definitions = dict[str, list[str] | None]
 """The SQL of the constraints and triggers by table. None for a table that was dropped or renamed."""
