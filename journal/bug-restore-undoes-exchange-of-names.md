@@ -14,9 +14,17 @@ partition's own constraints and triggers, are compared like other definitions. A
 the same type and default, as the last one, still leaves no trace.
 
 **Follow-up.** An independent tester (a model), keys and restores, found two gaps. A new partition with a former one's name stopped the
-replay; a partition is now identified by its name and its bound. The other is open, and no fix was tried: the replay exchanges only the
-rows, so views, identity sequences and partitions stay with the other table. `tests/operations/test_restored_renames.py` has both.
+replay; a partition is now identified by its name and its bound. And the replay exchanged only the rows, so views,
+identity sequences and partitions stayed with the other table. `tests/operations/test_restored_renames.py` has both.
 
-**Cost.** One image of each table that was renamed directly. A replay also stops at a directly changed default. Not measured.
+**Second fix.** The logged definitions have each managed PostgreSQL table's OID, and the names of its indexes, sequences, partitions and
+views. The OID shows a rename between two headers. The dependents, whose names a dump keeps, show whether the database has that rename.
+If not, the replay stops before the image and prints the renames. Tables that no dependent distinguishes still only exchange their rows.
+
+**Option not taken.** Comparing only the dependents would also stop at a view that was redefined to read another table.
+
+**Cost.** One image of each table that was renamed directly. A replay also stops at a directly changed default, and the
+operator must repeat an exchange. One more catalog query per compilation, and those names in each log header. Not measured. Earlier
+releases ignore the new entries, and an exchange is not detected if the header before it is theirs.
 
 **Test.** `tests/operations/test_restored_server_definitions.py`, `tests/operations/test_restored_definitions.py`

@@ -4,12 +4,16 @@ import pytest
 
 from dejima.errors import DejimaError
 from tests.support.alliances import create_note_alliance
+from tests.support.clusters import run_command
 from tests.support.storage import list_storage_parts
 
 SCHEMA = """CREATE TABLE ride (id int PRIMARY KEY) PARTITION BY RANGE (id);
 CREATE TABLE ride_current PARTITION OF ride (CHECK (id < 10)) FOR VALUES FROM (0) TO (10);
 CREATE TABLE draft (LIKE note INCLUDING ALL); INSERT INTO draft VALUES (1);
-CREATE VIEW drafts AS TABLE draft;"""
+CREATE VIEW drafts AS TABLE draft;
+CREATE TABLE event (id serial); CREATE TABLE new_event (id serial);
+CREATE TABLE tag (id int); CREATE TABLE new_tag (id int); CREATE VIEW tags AS TABLE tag;"""
+EXCHANGE_SQL = "ALTER TABLE {0} RENAME TO t; ALTER TABLE {1} RENAME TO {0}; ALTER TABLE t RENAME TO {1};"
 
 
 @pytest.fixture
@@ -44,15 +48,33 @@ def test_new_partition_with_a_former_name_needs_no_operator(restore_after):
     assert cluster.query_database("a", "TABLE ride_current") == [(11,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replay exchanges only the tables' rows")
 def test_view_follows_its_table_after_an_exchange_of_names(restore_after):
-    cluster = restore_after(
-        "ALTER TABLE note RENAME TO t; ALTER TABLE draft RENAME TO note; ALTER TABLE t RENAME TO draft"
-    )
+    pairs = [("note", "draft"), ("event", "new_event"), ("tag", "new_tag")]
+    cluster = restore_after("".join(EXCHANGE_SQL.format(*pair) for pair in pairs))
 
-    try:
-        cluster.start_node("a")
-    except DejimaError as error:
-        assert "draft" in str(error)
-    else:
-        assert cluster.query_database("a", "SELECT id FROM drafts") == [(1,)]
+    for pair in pairs:
+        with pytest.raises(DejimaError, match="rename table {} to {}".format(*pair)):
+            cluster.start_node("a")
+        with cluster.connect_database("a") as direct:
+            direct.execute(EXCHANGE_SQL.format(*pair))
+    cluster.start_node("a")
+
+    assert cluster.query_database("a", "SELECT id FROM drafts") == [(1,)]
+    assert cluster.query_rows("a", "SELECT id FROM note") == [(1,)]
+
+
+def test_migration_that_exchanges_names_needs_no_operator(restore_after, tmp_path):
+    cluster = restore_after("CREATE OR REPLACE VIEW tags AS TABLE new_tag; CREATE INDEX ON note (body)")
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "second_dump")
+    cluster.start_node("a")
+    (cluster.directory / "peers/a/migration.sql").write_text(EXCHANGE_SQL.format("note", "draft"))
+    run_command("reconfigure", cluster.directory).check_returncode()
+    cluster.commit_when_available("a", "INSERT INTO draft VALUES (2)")
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    cluster.start_node("a")
+
+    assert cluster.query_database("a", "SELECT id FROM drafts") == [(1,)]
+    assert cluster.query_rows("a", "SELECT id FROM draft") == [(2,)]

@@ -113,7 +113,7 @@ def test_dumps_before_and_after_a_migration_need_no_operator(cluster, tmp_path):
         ("ALTER TABLE note RENAME TO old_note; CREATE TABLE note (LIKE old_note INCLUDING ALL)", "old_note"),
         (
             "ALTER TABLE note RENAME TO t; ALTER TABLE draft RENAME TO note; ALTER TABLE t RENAME TO draft",
-            None,
+            "rename table draft to note; rename table note to draft",
         ),
         ("ALTER TABLE note DROP body, ADD body text DEFAULT 'reset'", "body DEFAULT 'reset'"),
     ],
@@ -139,10 +139,9 @@ def test_restore_keeps_a_direct_change_that_leaves_the_same_columns(cluster, tmp
     cluster.stop_node("a")
 
     database.restore_copy(dump)
-    if expected_error:
-        with pytest.raises(DejimaError, match=expected_error):
-            cluster.start_node("a")
-        run_as_owner()
+    with pytest.raises(DejimaError, match=expected_error):
+        cluster.start_node("a")
+    run_as_owner()
     cluster.start_node("a")
 
     assert cluster.query_rows("a", "SELECT * FROM note") == expected_rows

@@ -22,6 +22,7 @@ from dejima.database.postgresql.definitions import (
 )
 from dejima.database.postgresql.functions import AccessGraph
 from dejima.database.postgresql.origin import KEY_LENGTH, read_origin_readers
+from dejima.database.postgresql.table_identities import list_missing_renames, read_identities
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.table_selection import (
     TableGraph,
@@ -103,6 +104,7 @@ class MemberSchema:
         partition_names = {each.oid: f"{each.name} ({each.bound_sql})" for each in self.guarded_relations}
         keys = partition_names | names
         self.definitions = read_definitions(session, keys)
+        self._identities = read_identities(session, {oid: each.name for oid, each in roots.items()})
         self._root_sql_names = {keys[each.oid]: roots[each.root].sql_name for each in self.guarded_relations}
         deferrable = ", ".join(row.sql_name for oid in roots for row in constraints[oid] if row.condeferrable)
         self.deferred_sql = f"SET CONSTRAINTS {deferrable} IMMEDIATE" if deferrable else ""
@@ -134,7 +136,8 @@ class MemberSchema:
         """Omit the other tables, and the views that no share reads."""
         omitted = set(self._names.values()).difference(logged_tables)
         omitted.update(VIEW_PREFIX + name for name in self._views.keys() - self.shared_names)
-        return {key: statements for key, statements in self.definitions.items() if key not in omitted}
+        definitions = {key: statements for key, statements in self.definitions.items() if key not in omitted}
+        return definitions | self._identities  # A renamed table is not logged until its image is.
 
     def list_missing_changes(self, connection: Connection, old: Definitions, new: Definitions) -> list[str]:
         """Return an instruction for each change from `old` to `new` that this schema lacks."""
@@ -143,7 +146,9 @@ class MemberSchema:
             with connection.open_session() as session:
                 return list_variants(session, self._root_sql_names.get(name), sql)
 
-        return list(list_instructions(self.definitions, old, new, fetch_variants))
+        renames = list(list_missing_renames(self._identities, old, new))
+        # Before the renames, the other instructions would compare different tables.
+        return renames or list(list_instructions(self.definitions, old, new, fetch_variants))
 
     def _find_view_relations(self, view_queries: list[str]) -> set[str]:
         found: set[str] = set()
