@@ -12,9 +12,19 @@ transactional, and a vote of the transaction itself would need `PREPARE TRANSACT
 reaches through views are now logged with each write.
 
 **Open.** A replay only advances, so a restore undoes a backward `setval` (`test_restore_repeats_a_backward_setval`). That skips values and
-repeats none. Setting the logged value was not tried: on a database with later draws, it would repeat them. If the peer fails between the
-two commits, the client gets no response or a warning, and the log has only the rows. Direct connections are not observed, and `is_called`
-false needs the `SELECT` privilege.
+repeats none. If the peer fails between the two commits, the client gets no response or a warning, and the log has only the rows.
+`is_called` false needs the `SELECT` privilege. Direct connections have [their own entry](bug-restore-loses-direct-setval.md).
+
+**Failed attempt.** The operations of the separate commit got a flag, and the replay set those values exactly. That passed the expected
+failure, but generated 2 again instead of 52 in `test_replay_of_a_backward_setval_keeps_later_draws`. No replay rule is right for both.
+Let the log have `setval` to 1, and let the database lack that commit and have the sequence at 51:
+
+| History | Correct next value |
+|---|---|
+| The backup precedes `setval` | 2 |
+| Direct connections drew 2 to 51 after the peer read the value, and the backup or the crash precedes the commit | 52 |
+
+The present rule skips values in the first history, which is safer than repeating keys in the second.
 
 **Cost.** One more local commit for each such transaction; time unmeasured. It has all sequences if the name is computed.
 

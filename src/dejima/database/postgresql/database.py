@@ -275,7 +275,9 @@ class PostgresqlDatabase(Engine):
             if any(step.replay and not step.incoming for step, _ in pairs):
                 self.pool.run_sentinel(start_time)  # Such a step may have run no statement.
             self.requests.check_schema_if_noticed()
-            self.store.sequences.complete_results(pairs, self.pool.use_connection)
+            self.store.sequences.complete_results(
+                pairs, self.pool.use_connection, self._alliance.settings.max_changed_rows
+            )
         except StorageError as error:
             raise translate_error(error, is_client_sql=False) from None
 
@@ -365,6 +367,9 @@ class PostgresqlDatabase(Engine):
             yield
             self.requests.check_schema(self.store.connection)
         yield
+        if not isinstance(self.store, AttachedStore):
+            yield from self.store.sequences.poll_values(self.store.connection)
+            yield
 
     def close(self) -> None:
         self.is_closed = True

@@ -3,20 +3,23 @@
 A crash, a failover or a restore loses the progress that only rolled-back trials made in a sequence. So the
 image of an inserted row ends with the last values of its table's sequences, and a step that may have advanced
 another sequence gets an operation on `SEQUENCE_TABLE`, whose new image is that sequence and its last value.
+A periodic poll finds the changes that other connections make, and the next write logs them in the same way.
 
 The sequence of a shared table's key also skips the keys that other members have inserted, as it nears them.
 """
 
 import re
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
 from functools import cache
 from typing import Any
 
 from dejima.database.backend import Operation
-from dejima.database.interface import Accepted, Step, StepResult
+from dejima.database.interface import Accepted, Commit, Step, StepResult
 from dejima.database.postgresql.connection import Connection
 from dejima.database.postgresql.errors import STORED_KEY_MESSAGE, ServerError
+from dejima.database.postgresql.lock_timeouts import execute_with_lock_timeout
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.database.postgresql.tables import StoredTable
 from dejima.errors import StorageError
@@ -37,6 +40,8 @@ _MAX_DUPLICATE_COUNT = 16
 """Of one write. The duplicates may be those of another table, whose column has the same name."""
 MAX_STORED_KEY_COUNT = 1024
 """Limits the reruns of one write that has drawn a stored key. Each begins past that key."""
+_MAX_POLLED_UNUSED_COUNT = 8
+"""Each unused sequence needs its own query, so successive polls read them in rotation."""
 _LAST_TAKEN_KEY_SQL = """
 WITH RECURSIVE taken(key, is_stored) AS (
     SELECT pg_sequence_last_value(to_regclass($1)), false
@@ -127,6 +132,10 @@ class SequenceTracker:
         self._unlogged_names = {row[0] for row in rows if row[6]}
         self._values_by_position: list[tuple[int, list[tuple[str, int]]]] = []
         """The values that were recorded before the apply of each position."""
+        self._polled_names = deque(sorted(self._oids.keys() - self._cycles.keys()))
+        self._polled_values: dict[str, int] = {}
+        self.pending_values: dict[str, int] = {}
+        """The polled values that no applied commit has. It is replaced, never modified."""
         if not connection.fetch_rows(_CALLERS_SQL):
             self.logged_names.difference_update(*(table.sequences for table in tables.values()))
         self.logged_names.update(self._cycles)  # A long transaction's old value would look like a wraparound.
@@ -185,10 +194,12 @@ class SequenceTracker:
         self,
         pairs: Iterable[tuple[Step, StepResult]],
         use_connection: Callable[[], AbstractContextManager[Connection]],
+        max_changed_rows: int,
     ) -> None:
         """Add the operations on `SEQUENCE_TABLE` to each result that changes rows."""
         logged_operations: list[Operation] | None = None if self.logged_names else []
         skipped_keys: list[Any] = []
+        pending_operations = [(SEQUENCE_TABLE, None, each) for each in self.pending_values.items()]
         for step, result in pairs:
             if not isinstance(result, Accepted) or step.is_partial or step.is_probe:
                 continue
@@ -200,7 +211,7 @@ class SequenceTracker:
                 continue
             if logged_operations is None:
                 with use_connection() as connection:
-                    logged_operations = self._read_operations(connection, self.logged_names)
+                    logged_operations = self._read_operations(connection.fetch_rows, self.logged_names)
             skips = (
                 self._skip_incoming_keys(result.operations[len(result.client_operations) :], use_connection)
                 if step.incoming and self._tables
@@ -213,6 +224,10 @@ class SequenceTracker:
             skipped_keys += [new for _, _, new in skips]
             result.operations = result.operations + logged_operations + skips
             self.record_values(result.operations)
+            if pending_operations and len(result.operations) + len(pending_operations) <= max_changed_rows:
+                # They are not recorded, or a reconnection would restore them over a later `setval`.
+                result.operations += pending_operations
+                pending_operations = []
         if skipped_keys:
             with use_connection() as connection:
                 self._advance_to_values(connection, skipped_keys)
@@ -325,15 +340,53 @@ class SequenceTracker:
     def _read_requested_operations(self, sql: str, connection: Connection) -> list[Operation]:
         """Return the operations for `build_log_statement`, also those of `setval` with `is_called` false."""
         names = self._list_drawn_sequences(sql.removeprefix(_LOG_PREFIX).removesuffix(_LOG_SUFFIX))
-        operations = self._read_operations(connection, names)
+        operations = self._read_operations(connection.fetch_rows, names)
         used_names = dict(self._list_values(operations))
-        for name in sorted(self._readable_names.intersection(names).difference(used_names)):
-            with suppress(ServerError):  # Another connection has dropped, renamed or locked it.
-                rows = connection.fetch_rows(_RESTART_POSITION_SQL.format(name))
-                operations += [(SEQUENCE_TABLE, None, (name, value)) for (value,) in rows]
+        for name in sorted(set(names).difference(used_names)):
+            operations += self._read_restart_operations(connection.fetch_rows, name)
         return operations
 
-    def _read_operations(self, connection: Connection, names: Collection[str]) -> list[Operation]:
+    def _read_restart_operations(self, fetch_rows: RowFetcher, name: str) -> list[Operation]:
+        """Return the operation for an unused sequence, unless it is at its start or cannot be read."""
+        if name in self._readable_names:
+            with suppress(ServerError):  # Another connection has dropped, renamed or locked it.
+                rows = fetch_rows(_RESTART_POSITION_SQL.format(name))
+                return [(SEQUENCE_TABLE, None, (name, value)) for (value,) in rows]
+        return []
+
+    def poll_values(self, connection: Connection) -> Iterator[None]:
+        """Add the changed sequences to `pending_values`. Yield whenever an apply may use `connection`."""
+
+        def fetch_rows(sql: str) -> Sequence[Sequence[Any]]:
+            return execute_with_lock_timeout(connection, connection.bind_values(sql))[0]
+
+        used_values = dict(self._list_values(self._read_operations(fetch_rows, self._polled_names)))
+        values = {name: value for name, value in used_values.items() if name not in self.logged_names}
+        unused_names: list[str] = []
+        for name in list(self._polled_names):
+            if len(unused_names) == _MAX_POLLED_UNUSED_COUNT:
+                break
+            self._polled_names.rotate(-1)
+            if name not in used_values:
+                unused_names.append(name)
+                yield
+                values.update(self._list_values(self._read_restart_operations(fetch_rows, name)))
+        pending_values = dict(self.pending_values)
+        for name in (*used_values, *unused_names):
+            if name not in values:
+                pending_values.pop(name, None)
+                self._polled_values.pop(name, None)
+            elif values[name] != self._polled_values.get(name):
+                pending_values[name] = self._polled_values[name] = values[name]
+        self.pending_values = pending_values
+
+    def remove_pending_values(self, commits: Iterable[Commit]) -> None:
+        """Remove those that `commits` have logged. The values of an aborted trial stay pending."""
+        if self.pending_values:
+            logged_values = self._list_values(each for commit in commits for each in commit.operations)
+            self.pending_values = dict(self.pending_values.items() - set(map(tuple, logged_values)))
+
+    def _read_operations(self, fetch_rows: RowFetcher, names: Collection[str]) -> list[Operation]:
         """Return an operation for each used sequence of `names`, under its old and its new name."""
         if not names:
             return []
@@ -342,7 +395,7 @@ class SequenceTracker:
             JOIN pg_class ON oid = coalesce(to_regclass(name)::oid, first_oid), LATERAL (
                 SELECT name UNION SELECT format('%s.%I', relnamespace::regnamespace, relname)
             ) AS aliases (alias) ORDER BY alias"""
-        return [(SEQUENCE_TABLE, None, row) for row in connection.fetch_rows(sql) if row[1] is not None]
+        return [(SEQUENCE_TABLE, None, (name, value)) for name, value in fetch_rows(sql) if value is not None]
 
     def _list_values(self, operations: Iterable[Any]) -> list[tuple[str, int]]:
         pairs: list[Any] = []

@@ -172,6 +172,7 @@ class PostgresqlStore:
         for operations in _group_operations(commits) if self.is_recovering else ():
             self.reserve_keys(operations)
         self.sequences.begin_apply(self._state.position, position)
+        self.sequences.remove_pending_values(commits)
         results = {_digest_key(key): result for commit in commits for key, result in commit.results}
         for digest in results:
             self.key_filter.add_digest(digest)

@@ -18,6 +18,8 @@ class StartJob(Struct, gc=False):
     """The number of results whose locks `excluded_keys` reflects."""
     applied_operations: Operations | None
     """For `RowCache.add_committed_operations`, the commits since the previous job."""
+    pending_sequence_values: dict[str, int]
+    """The peer's `SequenceTracker.pending_values`."""
 
 
 class JobResult(Struct, gc=False):

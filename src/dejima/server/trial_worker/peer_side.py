@@ -52,8 +52,11 @@ class ChannelToWorker(AdapterChannel):
         if type(job) is RunTrials:
             job = RunTrials(self._copy_requests(job.requests, excluded_keys))
         applied, self._applied_operations = self._applied_operations, []
+        pending_values = self.adapter.store.sequences.pending_values
         self.send_with_names(
-            messages.StartJob(self._sent_count, job, excluded_keys, self._received_count, applied)
+            messages.StartJob(
+                self._sent_count, job, excluded_keys, self._received_count, applied, pending_values
+            )
         )
 
     def _copy_requests(self, requests: list[TrialRequest], excluded_keys: set[LockKey]) -> list[TrialRequest]:

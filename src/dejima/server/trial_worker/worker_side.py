@@ -87,6 +87,7 @@ class _Worker(AdapterChannel):
 
     def _start_job(self, message: StartJob) -> None:
         self.adapter.row_cache.add_committed_operations(message.applied_operations)
+        self.adapter.store.sequences.pending_values = message.pending_sequence_values
         claimed_keys = self._claimed_keys
         while claimed_keys and claimed_keys[0][0] <= message.received_count:
             claimed_keys.popleft()
