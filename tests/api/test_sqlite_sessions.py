@@ -107,6 +107,24 @@ def test_locking_clauses_exclude_other_sessions(connect, clauses):
             second.execute(INCREMENT + "1")
 
 
+@pytest.mark.xfail(strict=True, reason="A queued statement uses the timeouts of a later SET")
+@pytest.mark.parametrize(
+    ("script", "expected_error"),
+    [
+        ("SET lock_timeout = 20; {}; RESET lock_timeout", errors.LockNotAvailable),
+        ("BEGIN; SET lock_timeout = 20; {}; SET lock_timeout = 0", errors.LockNotAvailable),
+        ("BEGIN; SET statement_timeout = 20; {}; SET statement_timeout = 0", errors.QueryCanceled),
+        ("BEGIN; SET statement_timeout = 300; {}; SET lock_timeout = 1", errors.QueryCanceled),
+    ],
+)
+def test_later_set_does_not_change_the_timeouts_of_a_statement(connect, script, expected_error):
+    holder = connect()
+    with holder.transaction(force_rollback=True):
+        holder.execute(INCREMENT + "1")
+        with pytest.raises(expected_error):
+            connect().execute(script.format(INCREMENT + "1"))
+
+
 def test_slow_query_keeps_its_locks_but_not_the_writer(cluster, connect):
     connection = connect()
     connection.execute("BEGIN")
