@@ -136,7 +136,7 @@ def test_hazard_46_transaction_of_a_clients_role_commits_without_its_backend(clu
     wait_until(lambda: get_state(cluster) == ([(1,)], (1, 1, 1)))
 
 
-@pytest.mark.parametrize("change", [None, "trigger", "table"])
+@pytest.mark.parametrize("change", [None, "trigger", "table", "exemption"])
 @pytest.mark.parametrize(("is_decided", "expected"), [(True, ([(1,)], (1, 1, 1))), (False, ([], (0, 0, 0)))])
 def test_restart_resolves_a_prepared_transaction_as_the_witnesses_decide(
     cluster, connect, is_decided, expected, change
@@ -158,6 +158,13 @@ def test_restart_resolves_a_prepared_transaction_as_the_witnesses_decide(
     start = run_command("cluster", "up", cluster.directory)
     file.write_text(text)
     assert "managed tables cannot change" in start.stderr
+    if change == "exemption":
+        assert not cluster.query_database("a", TRIGGERS_QUERY.replace("note", "cache"))
+        file.write_text(text.replace('"cache",', "").replace('"cache"', ""))
+        cluster.start_all_nodes()
+        wait_until(lambda: cluster.query_database("a", TRIGGERS_QUERY.replace("note", "cache")))
+        cluster.kill_node("a")
+        file.write_text(text)
     if change == "table":
         with cluster.connect_database("a") as direct:
             [owner] = direct.execute(PREPARED_QUERY).fetchone()
