@@ -107,7 +107,6 @@ def test_locking_clauses_exclude_other_sessions(connect, clauses):
             second.execute(INCREMENT + "1")
 
 
-@pytest.mark.xfail(strict=True, reason="A queued statement uses the timeouts of a later SET")
 @pytest.mark.parametrize(
     ("script", "expected_error"),
     [

@@ -54,6 +54,9 @@ class Execution(Struct):
     tag: str
     translation: Translation | None = None
     result: StatementResult | None = None
+    timeout_seconds: float = 0.0
+    lock_timeout_seconds: float | None = None
+    """Both timeouts are set when it is queued, because a later SET can precede its run."""
 
     def reads_client_state(self) -> bool:
         return bool(self.translation and self.translation.reads_client_state)
@@ -152,13 +155,15 @@ class TransactionManager:
             self._has_table_read = "from" in split_words(execution.statement.sql, "sqlite")
         is_writable_block = self.status is not TransactionStatus.IDLE and self._may_write_later()
         self._takes_locks |= execution.is_write or is_writable_block or self._locks_reads()
+        execution.timeout_seconds = self._get_timeout_seconds()
+        execution.lock_timeout_seconds = self.settings.get_seconds("lock_timeout") or None
         self._queue.append(execution)
 
     async def run_queue(self, *, is_last: bool = False) -> None:
         """Give every queued execution its result, without committing. With `is_last`, no other follows."""
         queue, self._queue = self._queue, []
         if queue and self._takes_locks and self._unlocked_reads:
-            await self._lock_earlier_reads()
+            await self._lock_earlier_reads(queue[0])
         for execution in queue:
             if execution is not queue[0]:
                 await asyncio.sleep(0)  # An inline query does not yield to the event loop.
@@ -166,19 +171,25 @@ class TransactionManager:
                 execution.statement.parameters |= self._client_state
             result = await self._execute_in_session(execution) if self._takes_locks else None
             position = self._service.get_position()
-            self._set_result(execution, result := result or await self._execute_query(execution.statement))
+            self._set_result(execution, result := result or await self._execute_query(execution))
             needs_record = not (is_last or self._takes_locks) and self._may_write_later()
             if needs_record and len(self._unlocked_reads) <= MAX_UNLOCKED_READ_COUNT:
                 self._unlocked_reads.append(
                     UnlockedRead(execution.statement, position, _summarize_result(result))
                 )
 
-    async def _lock_earlier_reads(self) -> None:
+    async def _lock_earlier_reads(self, next_execution: Execution) -> None:
         """Repeat the unlocked reads under locks. Raise a conflict if a commit has changed a result."""
         check_limit("unlocked_read_count", len(self._unlocked_reads), MAX_UNLOCKED_READ_COUNT)
         for statement, position, summary in self._unlocked_reads:
-            result = await self._execute_in_session(Execution(statement, False, "SELECT"))
-            result = result or await self._execute_query(statement)
+            execution = Execution(
+                statement,
+                False,
+                "SELECT",
+                timeout_seconds=next_execution.timeout_seconds,
+                lock_timeout_seconds=next_execution.lock_timeout_seconds,
+            )
+            result = await self._execute_in_session(execution) or await self._execute_query(execution)
             if _summarize_result(result) != summary and self._service.get_position() != position:
                 message = "another transaction has changed the result of an earlier query"
                 raise convert_refusal(Refusal(Status.OVERLOADED, "conflict", message, self._service.name))
@@ -314,7 +325,7 @@ class TransactionManager:
 
     def _get_lock_timeout(self, execution: Execution) -> float | None:
         has_nowait = execution.translation and execution.translation.has_nowait
-        return 0 if has_nowait else self.settings.get_seconds("lock_timeout") or None
+        return 0 if has_nowait else execution.lock_timeout_seconds
 
     def _set_result(self, execution: Execution, result: StatementResult) -> None:
         execution.result = result
@@ -339,9 +350,9 @@ class TransactionManager:
             self._snapshots.close_snapshot(self._snapshot)
             self._snapshot = None
 
-    async def _execute_query(self, statement: Statement) -> StatementResult:
-        """Run `statement` on a reader. Raise a conflict if the session lost its locks before the result."""
-        execute = partial(self.context.queries.execute_query, statement, self._get_timeout_seconds())
+    async def _execute_query(self, execution: Execution) -> StatementResult:
+        """Run `execution` on a reader. Raise a conflict if the session lost its locks before the result."""
+        execute = partial(self.context.queries.execute_query, execution.statement, execution.timeout_seconds)
         if self._uses_snapshot():
             self._snapshot = snapshot = self._snapshot or await self._open_snapshot()
             try:
@@ -383,7 +394,7 @@ class TransactionManager:
             statement,
             lock_timeout_seconds=self._get_lock_timeout(execution),
         )
-        timer = self._loop.call_later(self._get_timeout_seconds(), self.cancel_statement, "statement timeout")
+        timer = self._loop.call_later(execution.timeout_seconds, self.cancel_statement, "statement timeout")
         try:
             outcome: Outcome = await self.wait_for_reply(execute)
         finally:
@@ -408,7 +419,7 @@ class TransactionManager:
             if key and execution.tag.startswith("INSERT"):
                 client_state.clear()
         statements = [execution.statement for execution in self._queue]
-        request = TransactionRequest(statements, key, self._get_timeout_seconds())
+        request = TransactionRequest(statements, key, max(each.timeout_seconds for each in self._queue))
         outcome = await self._wait_for_commit(partial(self._service.submit, request))
         if len(outcome.results) != len(statements) or outcome.results[0].columns == SUMMARY_COLUMNS:
             raise self._create_repeated_key_error()
