@@ -16,6 +16,23 @@ two insert putbacks fill differently. It commits the update only if the new view
 **Cost.** Up to two more passes over the key ranges that differ, and up to five more trials for each refused insertion.
 
 **Limit.** If both views hide the filter column and the old one rejects deletions, the peer stays fenced. If the groups use different keys,
-or the insertion violates no constraint, the row is replaced, and its private data is only in `replaced-rows.jsonl`.
+the row is replaced, and its private data is only in `replaced-rows.jsonl`. No fix for that was tried. No member records which two keys
+belong together, so a refusal would have to cover any deletion from one such view beside any insertion into the other.
 
 **Tests.** `tests/protocol/test_copy_key_updates.py`, `tests/operations/test_recovery.py`
+
+## An insertion that no constraint refuses
+
+**Found by** an independent reviewer (a model), in the simulator.
+
+**Symptom.** With `PRIMARY KEY (driver_id, id)` and views with the key `id`, the moved row still lost its private columns.
+
+**Cause.** Only a refused insertion started the search for a move.
+
+**Fix.** If a changed view with private data has the key of another view, and no unique index covers that key, a read-only round
+precedes the copy. If the first view loses a key that the other gains, the peer changes no row and stays fenced until `--match-keys`.
+It cannot repeat the move, because an unrelated deletion and insertion look the same.
+
+**Cost.** For such schemas, one more pass over the differing ranges, and memory for each deleted or inserted key. Speed was not measured.
+
+**Test.** `tests/protocol/test_copy_row_moves.py`, which also has the expected failure for different keys.

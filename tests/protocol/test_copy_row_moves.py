@@ -23,7 +23,6 @@ def run_statements(*statements, schema=PRIVATE_SCHEMA, shares=SHARES):
     return run_after_backup(statements, origin="b", shares=shares, schema=schema)
 
 
-@pytest.mark.xfail(strict=True, reason="The moved row is deleted and inserted")
 @pytest.mark.parametrize("key", [1, 3])
 def test_no_row_changes_until_the_operator_accepts_the_replacement_of_a_moved_row(key):
     scenario, backup = run_statements(MOVE_SQL.format(key))

@@ -3,8 +3,9 @@
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import product
 
-from dejima.changes import Row
+from dejima.changes import Row, RowChange
 from dejima.database.interface import Step, TrialRequest
 from dejima.database.jobs import Procedure, RunTrials
 from dejima.database.scans import ScanRunner
@@ -30,6 +31,10 @@ class BaseRows:
     """The old and new keys of the updates that no group has repeated yet."""
     new_keys: dict[ViewName, dict[Row, Row]] = field(default_factory=dict)
     """By view and old key, the new key of each planned key update."""
+    private_views: list[ViewName] = field(default_factory=list)
+    """The views that have changed since the backup, and whose rows have private data."""
+    _deleted_keys: dict[ViewName, list[Row]] = field(default_factory=dict)
+    _inserted_ids: set[RowId] = field(default_factory=set)
 
     @cached_property
     def _sources(self) -> dict[ViewName, ColumnSources]:
@@ -44,6 +49,44 @@ class BaseRows:
         tables = dict(self._sources[view].row_clauses)
         others = (sources for name, sources in self._sources.items() if name != view)
         return any(table in tables for sources in others for table, _ in sources.row_clauses)
+
+    def may_duplicate_moved_rows(self) -> bool:
+        """Return whether a row with private data could be inserted through a second view with the same key.
+
+        `find_move` notices a move only if a unique index refuses that insertion.
+        """
+        return any(
+            view != other
+            and self.get_row_id(view, ()) == self.get_row_id(other, ())
+            and not self._has_unique_key(view)
+            for view, other in product(self.private_views, self._views)
+        )
+
+    def _has_unique_key(self, view: ViewName) -> bool:
+        """Return whether the columns that the key of `view` reads are unique in each of its base tables."""
+        key_columns = self._map_key_indexes(view)
+        for name, _ in self._sources[view].row_clauses:
+            table = self._scans.get_catalog().tables[name]
+            indexes = (index.columns for index in table.indexes if index.is_unique and not index.where_sql)
+            unique_keys = filter(None, (table.primary_key, *indexes))
+            if not any(all((name, column) in key_columns for column in key) for key in unique_keys):
+                return False
+        return True
+
+    def record_differences(self, group: str, differences: list[RowChange]) -> None:
+        """Remember the keys that the copy of `group` would delete and insert, for `list_moved_keys`."""
+        for table, key, own_row, row in differences:
+            if row is None:
+                self._deleted_keys.setdefault((group, table), []).append(key)
+            elif own_row is None:
+                self._inserted_ids.add(self.get_row_id((group, table), key))
+
+    def list_moved_keys(self, view: ViewName) -> list[Row]:
+        """Return the keys that `view` loses and another view gains, except those of planned key updates."""
+        if view not in self._deleted_keys or self._has_unique_key(view):
+            return []
+        row_ids = self._inserted_ids - self.moved_ids
+        return [key for key in self._deleted_keys[view] if self.get_row_id(view, key) in row_ids]
 
     def list_displaced_keys(self, view: ViewName) -> list[Row]:
         """Return the old keys of the planned updates whose rows a cascade would move to a third key."""

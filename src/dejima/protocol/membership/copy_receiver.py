@@ -64,6 +64,8 @@ class RowWriter:
         self._ever_postponed_keys: set[TableKey] = set()
         self.key_updates = KeyUpdates("", BaseRows(self._tracker.scans, []))
         self.defers_deletions = False
+        self.record_differences: Callable[[str, list[RowChange]], None] | None = None
+        """If set, it receives the view and the differences of each chunk, and no row is written."""
         self.save_rows: Callable[[Operations], None] = lambda _: None
 
     def write_rows(self, copy: TrackedCopy, *, is_join: bool, has_peer_lock: bool) -> bool:
@@ -88,6 +90,9 @@ class RowWriter:
         own_rows = yield ReadSharedRows(view, [row[:2] for row in rows])
         pairs = zip(rows, own_rows or (), strict=False)
         differences = [(table, key, own_row, row) for (table, key, row), own_row in pairs if own_row != row]
+        if self.record_differences is not None:
+            self.record_differences(view, differences)
+            differences = []
         deferred_keys = {each[:2] for each in differences if self.defers_deletions and each[3] is None}
         differences = [each for each in differences if each[:2] not in deferred_keys]
         found_changes = yield from self.key_updates.add_updates(differences)

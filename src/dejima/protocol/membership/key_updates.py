@@ -85,6 +85,7 @@ class KeyUpdates:
                 if self.late_source:
                     self.needs_other_source = True
                     return
+                self._base_rows.private_views.append((self._view, table))
                 yield from self._plan_table(table, table_changes, set(reused_keys))
                 if table in uncovered_tables:
                     self._ambiguities.append(
@@ -109,6 +110,11 @@ class KeyUpdates:
                 ambiguities.append(
                     f"{len(keys)} rows of {self._view}_{table} have changed their keys both directly and by "
                     f"ON UPDATE CASCADE, among them those that have key {_format_keys(keys)} here"
+                )
+            if keys := base_rows.list_moved_keys(view):
+                ambiguities.append(
+                    f"{len(keys)} rows may have moved from {self._view}_{table} to another view, "
+                    f"among them those that have key {_format_keys(keys)} here"
                 )
         return ambiguities
 

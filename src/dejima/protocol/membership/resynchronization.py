@@ -62,6 +62,8 @@ def create_resynchronization_log(
 class _Phase(Enum):
     PLANNING = auto()
     """One round finds the key updates, and changes nothing."""
+    COMPARING = auto()
+    """If no constraint would reveal a row that moved between views, one read-only round looks for it."""
     ADDING = auto()
     """One round deletes nothing, because a row that one group lacks may have moved to another."""
     MOVING = auto()
@@ -158,8 +160,14 @@ class Resynchronizer:
                 self._apply_queue.enqueue_local(QueuedCommit(commit, {}, view_changes={}))
 
     def _advance_phase(self, difference_count: int) -> None:
-        """After `PLANNING`, `difference_count` is the number of groups that differ."""
-        if self._phase is _Phase.PLANNING and difference_count > 1:
+        """After `PLANNING` and `COMPARING`, `difference_count` is the number of groups that differ."""
+        if (
+            self._phase is _Phase.PLANNING
+            and not self._fencing.matches_keys
+            and self._base_rows.may_duplicate_moved_rows()
+        ):
+            self._phase = _Phase.COMPARING
+        elif self._phase in (_Phase.PLANNING, _Phase.COMPARING) and difference_count > 1:
             self._phase = _Phase.ADDING
         elif self._phase is _Phase.ADDING and self._refusal:
             self._phase = _Phase.MOVING
@@ -241,8 +249,10 @@ class Resynchronizer:
         self._receivers.start_copy(
             name, fingerprint, copy, source, is_proposed=False, needs_key_history=is_planning
         )
-        if not is_planning:
-            receiver = self._receivers.by_group[name]
+        receiver = self._receivers.by_group[name]
+        if self._phase is _Phase.COMPARING:
+            receiver.writer.record_differences = self._base_rows.record_differences
+        elif not is_planning:
             receiver.queue.keys.update(dict.fromkeys(self._key_updates[name].old_keys))
             receiver.writer.key_updates, receiver.writer.save_rows = self._key_updates[name], self.save_rows
             receiver.writer.defers_deletions = self._phase is not _Phase.COMPLETING
