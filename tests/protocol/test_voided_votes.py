@@ -1,0 +1,52 @@
+"""Attempts with a vote that its peer has lost together with its log and mirror."""
+
+import pytest
+
+from dejima.protocol.messages import Vote
+from dejima.protocol.witness_messages import Register, Trim, Voided
+from dejima.simulation.actions import UpdateItem
+from dejima.simulation.log import SimulatedLog
+from tests.protocol.scenarios import LayoutScenario
+
+
+def replace_witness_disk(scenario, name):
+    witness = scenario.nodes[name]
+    witness.restore_log(SimulatedLog())
+    witness.start()
+    scenario.wait_until(lambda: not witness.node.is_recovering)
+
+
+def lose_vote(scenario):
+    """Restart b without its vote for a write of a. Return the transaction and the vote's packet filter."""
+    participant = scenario.nodes["b"]
+    backup = participant.create_backup()
+    old_vote = scenario.hold_messages(Vote, sender="b")
+    transaction = scenario.submit_transaction("a", UpdateItem(0))
+    scenario.wait_for_message(Vote, sender="b")
+    participant.restore_database_and_log(backup)
+    participant.start()
+    return transaction, old_vote
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no witness stores the abort")
+@pytest.mark.parametrize("witness_count", [3, 5])
+def test_voided_attempt_stays_aborted_after_a_witness_loses_its_disk(witness_count):
+    scenario = LayoutScenario("ab ac", witness_count=witness_count)
+    transaction, old_vote = lose_vote(scenario)
+    for witness in list(scenario.cluster.witnesses)[witness_count // 2 + 1 :]:
+        scenario.hold_messages(Register, receiver=witness)
+    scenario.wait_until(lambda: scenario.nodes["b"].has_state("ready"))
+    scenario.hold_messages(sender="a", receiver="c")
+    scenario.hold_messages(Trim)
+    requests_of_c = scenario.hold_messages(sender="c")
+    scenario.release_messages(old_vote)
+    scenario.wait_for_message(Voided)
+    scenario.hold_messages(sender="b")
+    status = scenario.wait_for_status(transaction)
+
+    replace_witness_disk(scenario, "w1")
+    scenario.release_messages(requests_of_c)
+    scenario.wait_until(lambda: not scenario.has_undecided_attempts("c"))
+    scenario.run_for(1.0)
+
+    assert (status.value, scenario.get_values("ac")) == ("unavailable", [0, 0])
