@@ -28,7 +28,6 @@ def lose_vote(scenario):
     return transaction, old_vote
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no witness stores the abort")
 @pytest.mark.parametrize("witness_count", [3, 5])
 def test_voided_attempt_stays_aborted_after_a_witness_loses_its_disk(witness_count):
     scenario = LayoutScenario("ab ac", witness_count=witness_count)

@@ -39,6 +39,11 @@ class _Instance:
     replies: dict[str, BallotReply] = field(default_factory=dict)
     voided_by: frozenset[str] = frozenset()
 
+    @property
+    def is_voided(self) -> bool:
+        """Whether a majority refuses the commit record, so that only an abort can be chosen."""
+        return 2 * len(self.voided_by) > len(self.witnesses)
+
 
 @dataclass(eq=False)
 class Consensus:
@@ -88,6 +93,7 @@ class Consensus:
             return
         if reply.record is not None:
             instance.record = reply.record
+            instance.voided_by -= {sender}  # It may have lost its disk, and copied the record.
         elif instance.record is None and reply.accepted % 2 == 0:
             return  # It answers an `Accept` of an earlier boot, so it omits the commit record.
         instance.replies[sender] = reply
@@ -105,8 +111,10 @@ class Consensus:
         instance = self.instances.get((reply.coordinator, reply.number))
         if instance is not None and sender in instance.witnesses:
             instance.voided_by |= {sender}
-            if 2 * len(instance.voided_by) > len(instance.witnesses):
-                self._finish(instance, None)
+            if instance.is_voided and instance.ballot % 2 == 0:
+                # A refusal does not survive a disk loss, so a majority must accept the abort.
+                instance.ballot, instance.is_accepting = instance.ballot + 1, False
+                self._send_request(instance)
 
     def handle_forgotten(self, sender: str, reply: Forgotten) -> None:
         instance = self.instances.get((reply.coordinator, reply.number))
@@ -139,6 +147,8 @@ class Consensus:
         """Move to phase 2, or to a ballot up to `last_ballot`, if `replies` allow. Return whether it did."""
         ballot = max([instance.ballot, *(reply.promised for reply in replies)])
         promises = [reply for reply in replies if reply.promised == ballot]
+        if instance.is_voided:  # Any majority is a quorum, so wait for one without the commit record.
+            promises = [reply for reply in promises if reply.accepted < 0 or reply.accepted % 2 == 1]
         is_accepting = instance.is_accepting and ballot == instance.ballot
         if not is_accepting and 2 * len(promises) > len(instance.witnesses):
             accepted = max(reply.accepted for reply in promises)
