@@ -3,11 +3,12 @@
 import pytest
 
 from dejima.protocol.messages import Decision
-from dejima.protocol.witness_messages import Accept
+from dejima.protocol.witness_messages import Accept, Promise, Register
 from dejima.simulation.actions import IncrementCounter, UpdateItem
 from dejima.transactions import Status
 from tests.protocol.scenarios import LayoutScenario
 from tests.protocol.test_disk_loss import deliver_lost_vote
+from tests.protocol.test_voided_votes import lose_vote
 from tests.protocol.test_vouching import WITNESSES, commit_write, crash_nodes
 
 RECOVERY_SECONDS = 30.0
@@ -33,6 +34,21 @@ def test_lost_vote_that_one_witness_accepted_does_not_commit_after_another_loses
     scenario.run_for(RECOVERY_SECONDS)
 
     assert scenario.get_values("a") == scenario.get_values("b")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a neighbor cannot void a vote")
+def test_lost_vote_does_not_commit_after_the_neighbors_have_vouched_for_its_peer():
+    scenario = LayoutScenario("ab")
+    scenario.hold_messages(Register, sender="b")
+    ballots = scenario.hold_messages((Accept, Promise))
+    _, old_vote = lose_vote(scenario)
+    scenario.release_messages(old_vote)
+    scenario.run_for(3.0)
+
+    scenario.release_messages(ballots)
+    scenario.run_for(5.0)
+
+    assert not scenario.nodes["b"].has_state("ready") or scenario.get_values("a") == scenario.get_values("b")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restarted witness needs both others")

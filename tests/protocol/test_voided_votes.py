@@ -3,9 +3,10 @@
 import pytest
 
 from dejima.protocol.messages import Vote
-from dejima.protocol.witness_messages import Register, Trim, Voided
+from dejima.protocol.witness_messages import BallotReply, Promise, Register, Trim, Voided
 from dejima.simulation.actions import UpdateItem
 from dejima.simulation.log import SimulatedLog
+from dejima.transactions import Status
 from tests.protocol.scenarios import LayoutScenario
 
 
@@ -48,4 +49,21 @@ def test_voided_attempt_stays_aborted_after_a_witness_loses_its_disk(witness_cou
     scenario.wait_until(lambda: not scenario.has_undecided_attempts("c"))
     scenario.run_for(1.0)
 
-    assert (status.value, scenario.get_values("ac")) == ("unavailable", [0, 0])
+    assert (status, scenario.get_values("ac")) == (Status.UNAVAILABLE, [0, 0])
+
+
+def test_voided_attempt_aborts_although_the_witness_with_its_record_answers_first():
+    scenario = LayoutScenario("ab")
+    transaction, old_vote = lose_vote(scenario)
+    scenario.hold_messages(Register, receiver="w3")
+    scenario.wait_until(lambda: scenario.nodes["b"].has_state("ready"))
+    late_replies = scenario.hold_messages(BallotReply, sender="w2")
+    scenario.release_messages(old_vote)
+    scenario.run_for(0.05)
+
+    scenario.release_messages(late_replies)
+
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    assert {request.ballot for request in scenario.list_messages(Promise)} == {1}
+    scenario.heal_and_check()
+    assert scenario.get_values("ab") == [1, 1]
