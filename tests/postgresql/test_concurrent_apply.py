@@ -76,6 +76,20 @@ def test_hazard_61_apply_cancels_the_trial_that_blocks_it(member, connection, ex
     assert get_first_value(member.run_statements(INCREMENT.format(3))) == 32
 
 
+def test_trial_that_is_canceled_while_it_prepares_a_statement_is_only_busy(member, connection, executor):
+    connection.execute("CREATE DOMAIN slow_integer AS int CHECK (pg_sleep(60) IS NOT NULL)")
+    sql = "SELECT fare FROM cab WHERE id = ANY ('{1}'::slow_integer[])"  # The parser converts the literal.
+    lookup = executor.submit(member.database.backend.fetch_rows, sql, ())
+    wait_for_activity(connection, "wait_event = 'PgSleep'")
+
+    connection.execute(
+        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity "
+        "WHERE datname = current_database() AND wait_event = 'PgSleep'"
+    )
+
+    assert lookup.exception().code == "database_busy"
+
+
 def test_batch_whose_base_waits_for_a_lock_is_only_busy(member, connection):
     base = member.run_statements(INCREMENT.format(1)).operations
     steps = [Step(statements=[Statement(INCREMENT.format(cab_id))]) for cab_id in (2, 3)]

@@ -53,12 +53,18 @@ _current_spill: ContextVar[Spill | None] = ContextVar("spill", default=None)
 _get_state = cast(Callable[[], TrialState], _current_state.get)
 
 
+def _translate_trial_error(error: StorageError, *, is_client_sql: bool) -> StepError:
+    if isinstance(error, ServerError) and error.is_early_cancellation:
+        return build_busy_error(str(error))
+    return translate_error(error, is_client_sql=is_client_sql)
+
+
 @contextmanager
 def _translate_errors() -> Iterator[None]:
     try:
         yield
     except StorageError as error:
-        raise translate_error(error, is_client_sql=False) from None
+        raise _translate_trial_error(error, is_client_sql=False) from None
 
 
 def _exclude_sequences(operations: Sequence[Any]) -> list[Operation]:
@@ -153,7 +159,7 @@ class PostgresqlBackend:
         try:
             _current_state.set(runner := self._pool.acquire_runner())
         except StorageError as error:
-            raise translate_error(error, is_client_sql=False) from None
+            raise _translate_trial_error(error, is_client_sql=False) from None
         runner.operations += _exclude_sequences(base)
         if spill := _current_spill.get():
             runner.spill_operations(spill)
@@ -236,7 +242,7 @@ class PostgresqlBackend:
             return build_busy_error(str(error))  # The protocol repeats the trial.
         if isinstance(error, ServerError) and error.primary_message == VIEW_TARGET_MESSAGE:
             return build_view_write_error()
-        return translate_error(error, is_client_sql=is_client_sql)
+        return _translate_trial_error(error, is_client_sql=is_client_sql)
 
     def _execute_as_set(self, calls: Sequence[tuple[Query, Any]]) -> bool:
         """Return False, with no effect, unless one statement can replace `calls` within its time limit."""

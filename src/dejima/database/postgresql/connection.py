@@ -377,7 +377,7 @@ class Connection:
             for _ in range(queued_count):
                 while (result := self._read_result()) is not None:
                     if result.status == _FATAL_ERROR:
-                        raise ServerError(result, was_queued=True)
+                        raise self._build_error(result, was_queued=True)
         except psycopg.OperationalError as error:
             raise self._fail(error) from None
 
@@ -390,7 +390,7 @@ class Connection:
                 return collect_rows(self._stream_rows(command)), self._row_count
             rows: list[Row] = []
             while (result := self._read_result()) is not None:
-                self._row_count = _check_result(result).command_tuples or 0
+                self._row_count = self._check_result(result).command_tuples or 0
                 if command.decoders:
                     rows += decode_rows(command, result)
             return rows, self._row_count
@@ -447,7 +447,7 @@ class Connection:
                     continue
                 results.append(result)
                 if result.status == _FATAL_ERROR:
-                    self._queued_error = self._queued_error or ServerError(result, was_queued=True)
+                    self._queued_error = self._queued_error or self._build_error(result, was_queued=True)
         except psycopg.OperationalError as error:
             raise self._fail(error) from None
         self.round_trip_count += 1
@@ -459,7 +459,7 @@ class Connection:
     def _stream_rows(self, command: Command) -> Iterator[Row]:
         limit = self._limit
         while (result := self._read_result()) is not None:
-            self._row_count = _check_result(result).command_tuples or 0
+            self._row_count = self._check_result(result).command_tuples or 0
             # `InputLimit` misses a buffer in reused memory. Only a row that needed a wait can be large.
             if self._limit is not limit and (limit := self._limit) and result.ntuples:
                 values = (result.get_value(0, index) or b"" for index in range(result.nfields))
@@ -514,6 +514,14 @@ class Connection:
         self.close()
         return DatabaseUnavailableError(str(error))
 
+    def _check_result(self, result: pq.abc.PGresult) -> pq.abc.PGresult:
+        if result.status == _FATAL_ERROR:
+            raise self._build_error(result, was_queued=False)
+        return result
+
+    def _build_error(self, result: pq.abc.PGresult, *, was_queued: bool) -> ServerError:
+        return ServerError(result, was_queued=was_queued, elapsed_seconds=time.monotonic() - self.send_time)
+
     def cancel_command(self) -> None:
         """Cancel the running round trip. The server ignores that between commands, so waits repeat it."""
         if self._cancel_time < max(self.send_time, time.monotonic() - _CANCEL_INTERVAL_SECONDS):
@@ -533,12 +541,6 @@ def decode_rows(command: Command, result: pq.abc.PGresult) -> Iterator[Row]:
                 for index, decode in command.decoders
             ]
         )
-
-
-def _check_result(result: pq.abc.PGresult) -> pq.abc.PGresult:
-    if result.status == _FATAL_ERROR:
-        raise ServerError(result, was_queued=False)
-    return result
 
 
 def _describe_command(name: bytes, description: pq.abc.PGresult) -> Command:

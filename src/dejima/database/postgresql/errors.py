@@ -1,9 +1,11 @@
 """Errors that the server reports, and the refusals that they become."""
 
+from math import inf
 from typing import Protocol
 
 from psycopg import pq
 
+from dejima.database import refusals
 from dejima.database.refusals import CONSTRAINT_VIOLATION, FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, StepError
 from dejima.errors import StorageError
 from dejima.transactions import Status
@@ -42,7 +44,7 @@ class ErrorFields(Protocol):
 class ServerError(StorageError):
     """A failed command. Its text may hold private values."""
 
-    def __init__(self, result: ErrorFields, *, was_queued: bool) -> None:
+    def __init__(self, result: ErrorFields, *, was_queued: bool, elapsed_seconds: float = inf) -> None:
         self.sqlstate, self.primary_message, detail = (
             (result.error_field(field) or b"").decode(errors="replace")
             for field in (
@@ -54,6 +56,10 @@ class ServerError(StorageError):
         super().__init__(f"{self.primary_message}: {detail}" if detail else self.primary_message)
         self.was_queued = was_queued
         """The error belongs to a command that was queued before the one that the caller executed."""
+        self.is_early_cancellation = (
+            self.sqlstate == QUERY_CANCELED and elapsed_seconds < refusals.STATEMENT_TIMEOUT_SECONDS
+        )
+        """A blocked apply cancels a trial, and the server reports some lock timeouts as cancellations."""
 
 
 def describe_cause(error: StorageError) -> str:

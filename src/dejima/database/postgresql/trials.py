@@ -1,6 +1,5 @@
 """Runs the statements of one trial at a time on one connection."""
 
-import time
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
@@ -23,7 +22,7 @@ from dejima.database.postgresql.connection import (
     build_call,
     build_settings_call,
 )
-from dejima.database.postgresql.errors import QUERY_CANCELED, ServerError, build_busy_error
+from dejima.database.postgresql.errors import ServerError, build_busy_error
 from dejima.database.postgresql.origin import SET_ORIGIN_SQL
 from dejima.database.postgresql.schema_monitor import SchemaMonitor
 from dejima.database.postgresql.statements import Query
@@ -302,9 +301,7 @@ class TrialRunner(TrialState):
         try:
             rows, row_count = self.connection.read_rows(command, collect_rows)
         except ServerError as error:
-            # A blocked apply cancels a trial, and the server reports some lock timeouts as cancellations.
-            elapsed_seconds = time.monotonic() - self.connection.send_time
-            if error.sqlstate == QUERY_CANCELED and elapsed_seconds < refusals.STATEMENT_TIMEOUT_SECONDS:
+            if error.is_early_cancellation:
                 raise build_busy_error(str(error)) from None
             raise
         finally:
