@@ -5,7 +5,7 @@ from collections import Counter, defaultdict, deque
 
 import pytest
 
-from dejima.bench.benchmarks import create_workload, generate_directory
+from dejima.bench.benchmarks import create_workload, generate_directory, list_increments
 from dejima.bench.gimlet.assignments import (
     CANCELLED_RIDE,
     COMPLETED_RIDE,
@@ -13,7 +13,9 @@ from dejima.bench.gimlet.assignments import (
     is_zone_barred,
 )
 from dejima.bench.gimlet.templates import TAKEN_MESSAGE
-from dejima.bench.parameters import ChainParameters, GimletParameters
+from dejima.bench.gimlet.topology import VehicleZones
+from dejima.bench.history import Sample
+from dejima.bench.parameters import ChainParameters, DatabaseKind, GimletParameters, Profile
 from dejima.bench.workload import Shard, sample_operations
 from dejima.config.alliance import load_alliance
 
@@ -74,6 +76,31 @@ def test_shards_divide_the_vehicles_of_all_regions():
             operation.parameters["vehicle"] for operation in operations if operation.kind == "book"
         }
     assert sorted(vehicle_ids) == list(range(1, 61))
+
+
+def test_refused_booking_needs_a_second_dispatcher_only_in_a_zone_with_a_vehicle_of_both():
+    parameters = GimletParameters(
+        scale=0.001,
+        dispatcher_count=2,
+        fleet_count=4,
+        profile=Profile.PRODUCTION,
+        database=DatabaseKind.POSTGRESQL,
+    )
+    workload, needs_both_by_zone = create_workload(parameters, Shard(0, 1), seed=1), {}
+    for index in range(2000):
+        if (operation := workload.create_operation(index, now=0.0)).kind == "book":
+            operation.route += (f"dispatcher_{3 - operation.parameters['dispatcher']}",)
+            workload.handle_refusal(operation, "unreachable", now=0.0)
+            sample = Sample(
+                "book", operation.latency_class, operation.route[0], 0, 0, operation.parameters, 0, 0
+            )
+            [increment] = list_increments(parameters, sample, operation.route)
+            needs_both_by_zone[operation.parameters["pickup"]] = len(increment.peers) == 3
+
+    zones = VehicleZones(parameters.skew)
+    dual_zones = {zones.get_zone(vehicle_id) for vehicle_id in range(1, 201) if vehicle_id % 20 < 2}
+    assert needs_both_by_zone == {zone: zone in dual_zones for zone in needs_both_by_zone}
+    assert set(needs_both_by_zone.values()) == {False, True}
 
 
 def test_rejection_of_an_uncontested_booking_is_unwarranted():

@@ -59,9 +59,10 @@ def _list_ride_increments(kind: str, parameters: dict[str, int], route: Route) -
         f"dispatcher_{parameters['dispatcher']}",
         *(peer for peer in route if peer not in dispatchers),
     )
-    yield Increment(ride_peers, "ride", ride_id, 1, RIDE_VERSIONS[kind])
-    if (vehicle_id := parameters.get("vehicle")) is None:
-        return  # The client of a refused request learns no vehicle.
+    vehicle_id = parameters.get("vehicle")
+    yield Increment(route if vehicle_id is None else ride_peers, "ride", ride_id, 1, RIDE_VERSIONS[kind])
+    if vehicle_id is None:
+        return  # The client of a refused request learns no vehicle, only the peers that `route` has.
     vehicle_peers = (f"fleet_{parameters['serving_fleet']}", *dispatchers)
     if kind == "book":
         yield Increment(vehicle_peers, "claim", vehicle_id, ride_id, 0)

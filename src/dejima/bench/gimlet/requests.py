@@ -1,6 +1,7 @@
 """The ride life cycle of the production profile, in which the dispatcher picks the vehicle."""
 
 from collections import deque
+from functools import cached_property
 from random import Random
 
 from dejima.bench.gimlet.assignments import (
@@ -54,9 +55,24 @@ class RequestTracker(AssignmentTracker):
     def handle_refusal(self, operation: Operation, message: str, now: float) -> bool:
         super().handle_refusal(operation, message, now)
         role, _, number = operation.route[-1].partition("_")
+        if (operation.kind, role) == ("book", "dispatcher") and (
+            operation.parameters["pickup"],
+            frozenset(operation.route[1:]),
+        ) not in self._dual_zones:
+            operation.route = operation.route[:2]  # No vehicle of that zone needs the second dispatcher.
         return (operation.kind, message, role) == ("book", ZONE_MESSAGE, "fleet") and is_zone_barred(
             operation.parameters | {"serving_fleet": int(number)}
         )
+
+    @cached_property
+    def _dual_zones(self) -> set[tuple[int, frozenset[str]]]:
+        """The zone and the dispatchers of each vehicle that has two."""
+        return {
+            (self._zones.get_zone(vehicle_id), frozenset(create_route(*dispatchers)))
+            for fleet in self._region.fleets
+            for vehicle_id in fleet.vehicle_ids
+            if len(dispatchers := fleet.get_dispatchers(vehicle_id)) > 1
+        }
 
     def _start_break(self) -> Operation:
         if self._dual_vehicles and self._random.random() < self._dual_fraction:
