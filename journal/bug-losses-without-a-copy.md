@@ -43,9 +43,20 @@ avoids that, and purely local writes must continue while other members are unrea
 | Option for the time in which other nodes are reachable | Why not |
 |---|---|
 | Report the position after each private write | Witnesses could count a member's private writes. |
-| Delay each reply until a periodic report is stored | This is possible, and would close the window only while witnesses answer. It adds up to 0.4 s to every private write, and a slow witness would delay writes that do not need it. It was not built. |
+| Delay each reply until a periodic report is stored | This is possible, and would close the window only while witnesses answer. It adds up to 0.4 s to every private write, and a slow witness would delay writes that do not need it. It was built: see below. |
 | Fence a peer whose files have new inodes or change times | A block-level snapshot keeps both, and a harmless move of the directory changes them. |
 | Make a mirror process the default of `cluster up` | On one machine it is rolled back with the peer. On several, `remote_mirrors` does that, and private writes then stop with that host. `peer run` has no default. |
+
+The delayed reply was built and not merged. Each witness echoed a heartbeat after its sync, and a local commit was reported once a majority
+had echoed its position. These are virtual times of the simulator, for 40 writes with the other nodes up and 3 with them down.
+The rollback directly followed the last reply.
+
+| Variant | Other nodes | Status | Median | Maximum | After the rollback |
+|---|---|---|--:|--:|---|
+| Unchanged | Up or down | `committed` | 0.9 ms | 1.3 ms | Not noticed |
+| Either delay | Up | `committed` | 161 ms | 394 ms | Fenced |
+| Delay without a timeout | Down | `pending`, which breaks P4 | 5,005 ms | 5,017 ms | Nothing was acknowledged |
+| Delay with a timeout of 0.6 s | Down | `committed` | 750 ms | 897 ms | Not noticed |
 
 A mirror process on another machine stores each write before the reply, and so prevents the loss.
 
@@ -55,6 +66,9 @@ Take a run in which the peer stops, its database is copied, and it is read direc
 peer. In a second run, the peer commits a write after the copy and stops, and the copy is restored. The reader then runs the same
 code on the same bytes, with no process of the peer, so it gets the same rows. Only a lease in every read could tell them apart, and it
 would end direct reads whenever the peer is down. SQLite also has no hook for another connection's reads.
+
+A lease does not suffice either. A prototype in plain SQLite put a table behind a view that fails 1 s after the lease's last renewal. A copy that
+was restored within that second held a valid lease and returned the old row. After it, the current database refused reads too.
 
 The write is not lost: the next start replays it. A crash or power loss alone causes no such read, because the peer syncs the database
 before its reply. The test is in `tests/protocol/test_known_availability.py`.
