@@ -31,6 +31,10 @@ of 14 ms, and later ones about 1 ms. Keyset pagination over non-canonical UUIDs 
 - Two concurrent transactions can insert one new time key in two spellings. An attempt stored each new key canonically: one parameter
   `10:30` then no longer joined its key with a column that has no foreign key, which plain SQLite does. A canonical spelling of all times
   would hide `09:30` from the literal that finds it today.
+  A second attempt looked the spelling up under locks: it bound `coalesce((SELECT ... WHERE starts_at IN (spellings) AND room = $1), $2)`.
+  One of the two transactions then got 40001, and one row remained. But concurrent upserts of different times in one room got 40001 too.
+  An insert of 1,000 rows took 7.8 s instead of 1.5 s, and one of 3,000 rows exceeded the token limit (one run each, on a busy
+  machine). So it was not merged. It also covers no literal, and no key with a computed column.
 - An incoming shared UUID is canonical, even if a private table has it in upper case. A foreign key rejects that row, but a plain
   join misses it. Shared keys must be canonical, so no spelling suits both tables in general.
 
