@@ -24,6 +24,7 @@ That costs the refusal, and one lookup per single-column UUID key for each such 
 Not measured. In an upper-case database without a parent row, a new key is now canonical, as with `INSERT ... VALUES`.
 
 **Open.** A time still takes the column's only spelling. Equal times in different keys are ordinary, so the refusal would fail
-`test_new_key_may_have_the_time_of_other_rows`.
+`test_new_key_may_have_the_time_of_other_rows` (from reading; not tried).
+`test_update_ignores_the_time_spelling_of_another_key` is an expected failure.
 
 **Test.** `tests/api/test_value_meaning.py::test_insert_ignores_the_uuid_spelling_of_another_key` and the tests after it

@@ -645,3 +645,12 @@ def test_update_ignores_the_uncommitted_spelling_of_another_key(connection):
         for name in ("old", "new"):
             connection.execute("UPDATE tag SET driver_id = %s WHERE tenant = 1 AND name = %s", [KEY, name])
     assert connection.execute(JOINED_TAGS_SQL).rowcount == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a time takes its column's only spelling")
+@pytest.mark.parametrize("url", ["a"], indirect=True)
+def test_update_ignores_the_time_spelling_of_another_key(connection):
+    connection.execute("INSERT INTO slot VALUES (1, '09:30', 0), (2, '11:00', 1)")
+    connection.execute("INSERT INTO entry (id, starts_at) VALUES (2, %s)", [time(9, 30)])
+    connection.execute("UPDATE slot SET starts_at = %s WHERE count = 1", [time(9, 30)])
+    assert connection.execute("SELECT * FROM slot JOIN entry USING (starts_at) WHERE room = 2").rowcount == 1
