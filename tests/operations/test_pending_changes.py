@@ -1,7 +1,9 @@
 """What a member does while a change of its files is refused, or waits for the other members."""
 
+from contextlib import suppress
 from itertools import islice
 
+import httpx
 import psycopg
 import pytest
 
@@ -78,6 +80,27 @@ def test_member_stops_sending_what_its_files_withdraw(start_alliance):
     wait_until(lambda: get_code("a", "INSERT INTO item (id) VALUES (13)") == "share_withdrawn")
     assert get_code("a", "INSERT INTO note VALUES (1, 'private')") == "committed"
     assert cluster.query_rows("b", "SELECT max(id), sum(value) FROM item") == [(11, 1)]
+
+
+@pytest.mark.xfail(reason="The recorded views are served until the migration takes its lock")
+def test_start_with_a_new_migration_sends_no_withdrawn_row(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab"), deployed=True)
+    cluster.kill_node("a")
+    cluster.alliance.get_share("a", "ab")["view"] = f"{ITEM_VIEW} WHERE id < 5"
+    cluster.write_configuration("a")
+    (cluster.directory / "a/peers/a/migration.sql").write_text("ALTER TABLE note ADD COLUMN size INT")
+    cluster.start_node("a", wait=False)
+
+    def is_withdrawn_and_migrated():
+        with suppress(httpx.TransportError):
+            outcome = cluster.submit_transaction("a", "UPDATE item SET value = value + 1 WHERE id = 8")
+            is_withdrawn = outcome.get("error", {}).get("code") == "share_withdrawn"
+            return is_withdrawn and "error" not in cluster.submit_transaction("a", "SELECT size FROM note")
+
+    wait_until(is_withdrawn_and_migrated)
+
+    assert cluster.query_rows("b", "SELECT value FROM item WHERE id = 8") == [(0,)]
+    cluster.commit_when_available("a", INCREMENT)
 
 
 @pytest.mark.parametrize("is_postgresql", [False, True])
