@@ -82,7 +82,6 @@ def test_member_stops_sending_what_its_files_withdraw(start_alliance):
     assert cluster.query_rows("b", "SELECT max(id), sum(value) FROM item") == [(11, 1)]
 
 
-@pytest.mark.xfail(reason="The recorded views are served until the migration takes its lock")
 def test_start_with_a_new_migration_sends_no_withdrawn_row(start_alliance):
     cluster = start_alliance(create_note_alliance("ab"), deployed=True)
     cluster.kill_node("a")

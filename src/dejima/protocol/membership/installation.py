@@ -115,6 +115,7 @@ class Installer:
         self._is_checker_loaded = False
         self._migrating: InstallationRequest | None = None
         self.pending: InstallationRequest | None = None
+        self._is_pending_since_start = False
         self.error = ""
         """Why the latest files are not in use."""
 
@@ -127,12 +128,16 @@ class Installer:
         is_new_log = not self.record.home_sets
         self._record_nodes(files.alliance)
         if self._needs_migration(files):
-            self.pending = InstallationRequest(files)
+            self.pending, self._is_pending_since_start = InstallationRequest(files), True
             if not is_new_log:  # A resynchronization has no records, and needs its shares before the script.
                 files = plan.describe_records(self._groups.records, files)
         yield from self._log_partitions()  # A detached partition may become a managed table.
         yield from self.install_files(files, Stage.INITIAL if is_new_log else Stage.JOINING, is_serving=False)
         self._outbox.log(self.record)
+
+    def get_uninstalled_start_files(self) -> Files | None:
+        """Return the files of a start whose migration has yet to run. The recorded shares are in use."""
+        return self.pending.files if self.pending and self._is_pending_since_start else None
 
     def _log_partitions(self) -> Procedure[str]:
         """Return why direct changes remain unlogged, or "". No transaction may hold a lock."""
@@ -270,6 +275,7 @@ class Installer:
             self.activate_request(request)
         if self.pending is request:
             self.pending, self.error = None, self.error if request.is_dry_run else error
+            self._is_pending_since_start = False
         if self._empty_check is not None:
             self._empty_check.close()
         self._migrating = self._empty_check = None

@@ -136,7 +136,7 @@ class Reconfiguration:
         )
         apply_queue.observer = self
         self.proposals = self._negotiator.proposals
-        self._withdrawals = Withdrawals(groups, self.proposals)
+        self._withdrawals = Withdrawals(groups, self.proposals, self._installer.get_uninstalled_start_files)
         tracker.find_refusal = self._find_refusal
         self.find_read_refusal: Callable[[str], Refusal | None] = lambda _: None
         """Returns the refusal of SQL that could read a partial copy."""

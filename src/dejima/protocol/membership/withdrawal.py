@@ -1,5 +1,6 @@
 """Keeps a member from sending what its files no longer share, while a group's old definition is in effect."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from decimal import Decimal, InvalidOperation
@@ -20,10 +21,16 @@ from dejima.transactions import Refusal, Status
 class Withdrawals:
     _groups: Groups
     _proposals: dict[str, Proposal]
+    _get_uninstalled_files: Callable[[], plan.Files | None]
 
     def find_refusal(self, step: Step, result: StepResult) -> Refusal | None:
         """`result` must still have the changes of the proposed views."""
+        files = self._get_uninstalled_files()
         for name in result.changes:
+            if files and self._may_withdraw(name, files) and _list_sent_changes(name, step, result):
+                peer = files.config.name
+                message = f"the files of {peer} change group {name}, and their migration has not run yet"
+                return Refusal(Status.UNAVAILABLE, "share_withdrawn", message, peer)
             proposal = self._proposals.get(name)
             if proposal is not None and self._is_withdrawn(name, proposal, step, result):
                 message = (
@@ -33,17 +40,18 @@ class Withdrawals:
                 return Refusal(Status.UNAVAILABLE, "share_withdrawn", message, proposal.peer)
         return None
 
+    def _may_withdraw(self, name: str, files: plan.Files) -> bool:
+        """The views of `files` may need their migration to compile, so any edit counts."""
+        record = self._groups.records.get(name)
+        if record is None or record.stage is not Stage.STARTED:
+            return False
+        target = files.create_target(name, record)
+        keeps_members = set(record.definition.members) <= set(target.definition.members)
+        return not (keeps_members and plan.has_same_views(record, target))
+
     def _is_withdrawn(self, name: str, proposal: Proposal, step: Step, result: StepResult) -> bool:
-        record, target, changes = self._groups.records[name], proposal.target, result.changes[name]
-        is_packed = bool(get_chunks(changes))
-        if not is_packed:
-            received = {
-                each
-                for group, rows in step.incoming
-                if group == name and not get_chunks(rows)
-                for each in rows
-            }
-            changes = [decode_version(change)[:4] for change in changes if change not in received]
+        record, target = self._groups.records[name], proposal.target
+        is_packed, changes = bool(get_chunks(result.changes[name])), _list_sent_changes(name, step, result)
         if record.stage is not Stage.STARTED or not changes:
             return False
         removed = set(record.definition.members).difference(target.definition.members)
@@ -64,6 +72,16 @@ class Withdrawals:
             )
             for table_name, table in record.definition.tables.items()
         )
+
+
+def _list_sent_changes(name: str, step: Step, result: StepResult) -> list[RowChange]:
+    """Return the changes of group `name` that `step` has not received from it, or all if they are packed."""
+    if get_chunks(changes := result.changes[name]):
+        return changes
+    received = {
+        each for group, rows in step.incoming if group == name and not get_chunks(rows) for each in rows
+    }
+    return [decode_version(change)[:4] for change in changes if change not in received]
 
 
 def _is_still_shared(
