@@ -3,14 +3,11 @@
 import asyncio
 from unittest.mock import Mock
 
-import pytest
-
 from dejima.database.interface import Step, TrialRequest
 from dejima.database.jobs import RunTrials
 from dejima.server.trial_worker import runner
 
 
-@pytest.mark.xfail(strict=True, reason="A lost job always goes to the next worker")
 def test_job_that_two_workers_have_lost_runs_in_the_peer(monkeypatch):
     database, receivers = Mock(), []
     database.run_job.return_value = "result of the peer"

@@ -5,7 +5,7 @@ import logging
 import socket
 from collections.abc import Callable
 from functools import partial
-from typing import Any, cast
+from typing import Any, NamedTuple, cast
 
 from dejima.database.interface import Step
 from dejima.database.jobs import Apply, CaptureStep, Job, RunLargeStep, RunTrials, TrialJob
@@ -33,6 +33,15 @@ def _list_portable_steps(job: Job) -> list[Step] | None:
         case RunLargeStep(step=step, connection_id=None) | CaptureStep(step=Step(replay=None) as step):
             return [step]
     return None
+
+
+class _ResubmittedCallback(NamedTuple):
+    """The callback of a job that one worker has lost. The job itself may be what ends each worker."""
+
+    on_result: OnResult
+
+    def __call__(self, result: Any) -> None:
+        self.on_result(result)
 
 
 class WorkerJobRunner(JobRunner):
@@ -92,7 +101,10 @@ class WorkerJobRunner(JobRunner):
                 self._channels.remove(channel)
                 jobs, channel.running_jobs = channel.running_jobs, {}
                 for job, on_result in jobs.values():
-                    self.start_job(job, on_result)
+                    if isinstance(on_result, _ResubmittedCallback):
+                        super().start_job(job, on_result)
+                    else:
+                        self.start_job(job, _ResubmittedCallback(on_result))
                 has_failed = not (channel.is_ready or adapter.is_closed)
                 delay_seconds = 2 * delay_seconds if has_failed else CHECK_INTERVAL_SECONDS
             await asyncio.sleep(min(delay_seconds, MAX_RESTART_DELAY_SECONDS))
