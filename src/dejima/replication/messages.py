@@ -1,6 +1,7 @@
 """The requests that a standby serves besides those of a mirror."""
 
 import logging
+from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -120,6 +121,14 @@ class StandbyState(_Message):
 
 
 class StandbyClient(RemoteMirror):
+    get_configured_address: Callable[[], str | None] | None = None
+    """Returns the address of the next connection, or None to keep the last one."""
+
+    def connect(self) -> None:
+        if self.get_configured_address is not None:
+            self._address = self.get_configured_address() or self._address
+        super().connect()
+
     def send_request(self, request: StandbyRequest, timeout_seconds: float) -> StandbyState:
         """Connect if necessary, and block until the reply. Raises `MirrorUnavailableError`."""
         if not self.is_connected:

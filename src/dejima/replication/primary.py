@@ -69,8 +69,9 @@ class Primary(Replicator[StandbyLink]):
         self._min_copy_count = launch.min_log_copies
         self._timeout_tick_count = launch.alliance.settings.unreachable_timeout_ms / 2000 / TICK_SECONDS
         self._register = register
+        self._indexes_by_address: dict[str, int] = {}
         indexes = [index for index in range(launch.replica_count) if index != self._index]
-        self.links = [StandbyLink(self, index, create_client(index)) for index in indexes]
+        self.links = [StandbyLink(self, index, self._create_persistent_client(index)) for index in indexes]
         for link in self.links:
             link.failure = "it was replaced" if link.index == former_primary else ""
         self._in_sync = {link for link in self.links if link.index in configuration.in_sync}
@@ -84,11 +85,28 @@ class Primary(Replicator[StandbyLink]):
         self._review_event = asyncio.Event()
         self._loop_time = time.monotonic()
         self._keep_alive_senders = {
-            link: self.keep_alive_sender_type(create_client(link.index), self.epoch) for link in self.links
+            link: self.keep_alive_sender_type(self._create_persistent_client(link.index), self.epoch)
+            for link in self.links
         }
         self._update_keep_alives()
         for sender in self._keep_alive_senders.values():
             sender.start(lambda: self._loop_time)
+
+    def _create_persistent_client(self, index: int) -> StandbyClient:
+        """Return a client that follows a reload of the standby's address when it reconnects."""
+        client = self.create_client(index)
+        client.get_configured_address = lambda: self._find_address(index)
+        return client
+
+    def _find_address(self, index: int) -> str | None:
+        """Return None for an address that another standby has had, whose disk could then count twice."""
+        for link in self.links:
+            self._indexes_by_address.setdefault(link.get_address(), link.index)
+        try:
+            address = self.create_client(index).get_address()
+        except IndexError:  # A publication lists fewer standbys.
+            return None
+        return address if self._indexes_by_address.setdefault(address, index) == index else None
 
     async def replicate_log(self) -> None:
         """Return once every in-sync standby has all of `local`, whose commits may then become visible."""
