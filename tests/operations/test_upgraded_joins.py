@@ -12,7 +12,6 @@ from tests.support.alliances import create_item_alliance
 from tests.support.clusters import RunningCluster, run_command
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A record of 0.1.0 has no copied_tables")
 def test_partial_copy_of_the_first_release_is_not_served(run_release, request, tmp_path):  # noqa: F811
     alliance, directory = create_item_alliance("abc"), tmp_path / "alliance"
     table_sql = "CREATE TABLE zone (id INTEGER PRIMARY KEY {}, value BIGINT);"
@@ -37,3 +36,6 @@ def test_partial_copy_of_the_first_release_is_not_served(run_release, request, t
     response = cluster.send_request("c", "POST", "/v1/query", json={"sql": "SELECT id FROM zone"}).json()
     assert response.get("error", {}).get("code") == "copy_incomplete", response
     assert cluster.query_rows("c", "SELECT count(*) FROM item") == [(10,)]
+    cluster.commit_when_available("a", "DELETE FROM zone WHERE id = 2")
+    assert run_command("reconfigure", directory).returncode == 0
+    assert cluster.query_rows("c", "SELECT id FROM zone") == [(1,)]

@@ -68,6 +68,8 @@ class RunningPeer:
         self._commit_listeners: list[Callable[[], None]] = []
         self._announced_position = peer.position
         driver.poll_listeners.append(self._announce_commits)
+        if peer.position == history.upgrade_position:
+            peer.reconfiguration.mark_copies_as_partial()
         peer.reconfiguration.listeners.append(self._handle_reconfiguration)
         peer.reconfiguration.find_read_refusal = self.find_read_refusal
         self.partial_copy_pattern = self._compile_partial_copy_pattern()

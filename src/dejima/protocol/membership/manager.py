@@ -41,6 +41,7 @@ from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, Installed, Record, decode_configuration
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.trial_runner import TrialRunner
+from dejima.rules.views.columns import find_column_sources
 from dejima.transactions import Refusal
 
 _RELEASE_INTERVAL_TICKS = 10
@@ -154,6 +155,16 @@ class Reconfiguration:
         yield from self._installer.install_at_start(files, installed)
         yield ReserveKeys([prepared.commit for prepared in self._attempts.list_prepared()])
         self._restart_proposals()
+
+    def mark_copies_as_partial(self) -> None:
+        """Set `copied_tables` of each running copy to its base tables. Release 0.1.0 did not record them."""
+        scans = self._tracker.scans
+        for name, record in list(self.records.items()):
+            is_unmarked = record.stage is Stage.COPYING and not record.copied_tables
+            for table in record.definition.tables if is_unmarked else ():
+                sources = find_column_sources(*scans.describe_shared_table(name, table), scans.get_catalog())
+                base_tables = {base_table for columns in sources.base_columns for base_table, _ in columns}
+                self._groups.add_copied_tables(name, base_tables)
 
     def reload_files(self, files: Files) -> None:
         """Consent to `files`, and try refused changes again."""
