@@ -82,6 +82,17 @@ def test_member_stops_sending_what_its_files_withdraw(start_alliance):
     assert cluster.query_rows("b", "SELECT max(id), sum(value) FROM item") == [(11, 1)]
 
 
+def test_large_write_that_both_views_share_commits_while_a_change_is_not_in_effect(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"), deployed=True)
+    cluster.alliance.get_share("a", "ab")["view"] = f"{ITEM_VIEW} WHERE id <> 5"
+    install_files(cluster, "a")
+    with pytest.raises(DejimaError, match="would differ"):
+        wait_until_in_effect(cluster, "a")
+
+    numbers = "WITH RECURSIVE n(i) AS (SELECT 20 UNION SELECT i + 1 FROM n WHERE i < 5000)"
+    cluster.commit_transaction("a", f"{numbers} INSERT INTO item SELECT i, 7 FROM n")
+
+
 def test_start_with_a_new_migration_sends_no_withdrawn_row(start_alliance):
     cluster = start_alliance(create_note_alliance("ab"), deployed=True)
     cluster.kill_node("a")
