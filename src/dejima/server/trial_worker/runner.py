@@ -4,8 +4,9 @@ import asyncio
 import logging
 import socket
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
-from typing import Any, NamedTuple, cast
+from typing import Any, cast
 
 from dejima.database.interface import Step
 from dejima.database.jobs import Apply, CaptureStep, Job, RunLargeStep, RunTrials, TrialJob
@@ -35,7 +36,8 @@ def _list_portable_steps(job: Job) -> list[Step] | None:
     return None
 
 
-class _ResubmittedCallback(NamedTuple):
+@dataclass
+class _ResubmittedCallback:
     """The callback of a job that one worker has lost. The job itself may be what ends each worker."""
 
     on_result: OnResult
