@@ -164,3 +164,15 @@ def test_derived_private_column_does_not_hide_a_violation(open_member, tmp_path)
     for key, expected_code in (1, "rule_rejected"), (2, None):
         changes = [("t", (key,), (key, 1), (key, 2))]
         assert get_refusal_code(member, [("map", changes), ("g", changes)]) == expected_code
+
+
+@pytest.mark.xfail(strict=True, reason="the check reverts only the sources of the view")
+def test_derived_private_table_does_not_hide_a_violation(open_member, define_cabs):
+    member = open_member(
+        SCHEMA + "; DELETE FROM area WHERE id = 2",
+        define_cabs("map", "-area(Z) :- -cab(_, Z, _), area(Z)."),
+        define_cabs("g", "_|_ :- cab(I, Z, _), area(Z), not v(I, Z, _)."),
+    )
+    for key, expected_code in (1, "rule_rejected"), (2, None):
+        changes = [("t", (key,), (key, key, 4), (key, 3, 4))]
+        assert get_refusal_code(member, [("map", changes), ("g", changes)]) == expected_code
