@@ -1,7 +1,5 @@
 """A row with a composite key keeps its private data when that key changes."""
 
-import pytest
-
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
 from dejima.simulation.database import ReusableDatabase
 from dejima.transactions import Status
@@ -76,7 +74,6 @@ def test_resynchronization_repeats_the_key_update_of_a_joined_parent():
     assert scenario.select_rows("b", PAYMENTS_SQL) == [(31, 1, "private")]
 
 
-@pytest.mark.xfail(strict=True, reason="the plan ignores a parent's key update through a join")
 def test_resynchronization_refuses_key_updates_of_a_child_and_its_joined_parent():
     scenario, backup = update_parent_after_backup(schema=JOIN_SCHEMA, payment=JOIN_VIEW)
     commit_statement(scenario, "UPDATE payment SET id = 2")

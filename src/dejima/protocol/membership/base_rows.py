@@ -102,8 +102,10 @@ class BaseRows:
         return [key for key, each in cascaded_keys.items() if tuple(each) not in (key, new_keys[key])]
 
     def _iterate_cascades(self, view: ViewName, parent: ViewName) -> Iterator[dict[int, int]]:
-        """Yield for each ON UPDATE CASCADE the key indexes of `parent` by those of `view`."""
+        """Yield for a join and for each ON UPDATE CASCADE the key indexes of `parent` by those of `view`."""
         indexes, parent_indexes = self._map_key_indexes(view), self._map_key_indexes(parent)
+        if parent_indexes and parent_indexes.keys() < indexes.keys():
+            yield {indexes[source]: index for source, index in parent_indexes.items()}
         for table in sorted({table for table, _ in indexes}):
             for key in self._scans.get_catalog().tables[table].foreign_keys:
                 pairs = {

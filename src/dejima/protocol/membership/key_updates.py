@@ -109,7 +109,8 @@ class KeyUpdates:
             if keys := base_rows.list_displaced_keys(view):
                 ambiguities.append(
                     f"{len(keys)} rows of {self._view}_{table} have changed their keys both directly and by "
-                    f"ON UPDATE CASCADE, among them those that have key {_format_keys(keys)} here"
+                    "ON UPDATE CASCADE or through a join, "
+                    f"among them those that have key {_format_keys(keys)} here"
                 )
             if keys := base_rows.list_moved_keys(view):
                 ambiguities.append(
