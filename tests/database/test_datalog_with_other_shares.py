@@ -166,7 +166,6 @@ def test_derived_private_column_does_not_hide_a_violation(open_member, tmp_path)
         assert get_refusal_code(member, [("map", changes), ("g", changes)]) == expected_code
 
 
-@pytest.mark.xfail(strict=True, reason="the check reverts only the sources of the view")
 def test_derived_private_table_does_not_hide_a_violation(open_member, define_cabs):
     member = open_member(
         SCHEMA + "; DELETE FROM area WHERE id = 2",

@@ -44,4 +44,5 @@ def iterate_overlapped_requests(
                 for columns in other.column_sources.base_columns
                 for table, column in columns
             }
-            yield view, (rows_by_key, shared_columns)
+            shared_tables = {name.lower() for each in views if each is not view for name in each.base_tables}
+            yield view, (rows_by_key, shared_columns, shared_tables)

@@ -227,14 +227,14 @@ class DatalogPutback:
         execute: Execute,
     ) -> None:
         """Check `request`, after any putbacks have executed it as `base_changes`."""
-        rows_by_key, shared_columns = request
+        rows_by_key, shared_columns, shared_tables = request
         self._reject_nulls(filter(None, rows_by_key.values()))
         if not self._checker:
             return
         rows = {key: row and self._reorder_row(row) for key, row in rows_by_key.items()}
         changes = {name: base_changes[name] for name in self._sources if name in base_changes}
         row_counts = self._count_rows(changes, execute)
-        if rule := self._checker.find_violation(rows, row_counts, shared_columns, execute):
+        if rule := self._checker.find_violation(rows, row_counts, shared_columns, shared_tables, execute):
             raise self._create_violation_error(rule)
 
     def _count_rows(self, base_changes: Mapping[str, Sequence[Change]], execute: Execute) -> RowCounts:

@@ -60,12 +60,13 @@ class RequestChecker:
         rows_by_key: Mapping[Row, Row | None],
         row_counts: RowCounts,
         shared_columns: set[tuple[str, str]],
+        shared_tables: set[str],
         execute: Execute,
     ) -> Rule | None:
         """Return a constraint that the requested `rows_by_key` violate on the state before `row_counts`.
 
-        The request may rely on the new rows of a source, or on the new values of the `shared_columns` that
-        the view omits, if those leave its own rows unchanged.
+        The request may rely on the new rows of the `shared_tables`, or on the new values of the
+        `shared_columns` that the view omits, if those leave its own rows unchanged.
         """
         context = create_previous_context(row_counts, execute)
         old_rows, new_rows = self._read_rows(rows_by_key, context), set(filter(None, rows_by_key.values()))
@@ -80,8 +81,9 @@ class RequestChecker:
             if (name.lower(), column.lower()) not in shared_columns
         }
         column_sets = None, self._read_columns | unshared_columns, self._shown_columns | unshared_columns
+        unshared_counts = {name: row_counts[name] for name in row_counts if name.lower() not in shared_tables}
         for columns, names in product(column_sets, self._iterate_reverted_sources(row_counts)):
-            counts = {name: row_counts[name] for name in names}
+            counts = {name: row_counts[name] for name in names} | unshared_counts
             context = create_previous_context(
                 self._project_counts(counts, columns) if columns else counts, execute
             )

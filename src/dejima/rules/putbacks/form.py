@@ -23,8 +23,9 @@ Change = tuple[Row | None, Row | None]
 
 PUTBACK_REJECTED = "putback_rejected"
 RULE_REJECTED = "rule_rejected"
-OverlappedRequest = tuple[Mapping[Row, Row | None], set[tuple[str, str]]]
-"""The requested rows by key, and each lowercase (base table, column) that the sender's other views show."""
+OverlappedRequest = tuple[Mapping[Row, Row | None], set[tuple[str, str]], set[str]]
+"""The requested rows by key, each lowercase (base table, column) that the sender's other views show, and the
+lowercase base tables of all other views that have a request."""
 
 
 def create_rejection(code: str, message: str, detail: str = "") -> RefusalError:
