@@ -33,7 +33,7 @@ def copy_client_key(launch: PeerLaunch) -> PeerLaunch:
         return launch
     paths = filter(None, [launch.client_certificate_file, launch.client_private_key_file])
     content = b"\n".join(Path(path).read_bytes() for path in dict.fromkeys(paths))
-    return replace_client_key(launch, _create_memory_file(content))
+    return replace_client_key(launch, create_memory_file(content))
 
 
 def replace_client_key(launch: PeerLaunch, path: str | None) -> PeerLaunch:
@@ -42,7 +42,7 @@ def replace_client_key(launch: PeerLaunch, path: str | None) -> PeerLaunch:
 
 
 @cache
-def _create_memory_file(content: bytes) -> str:
+def create_memory_file(content: bytes) -> str:
     with tempfile.TemporaryFile(dir="/dev/shm", buffering=0) as file:
         file.write(content)
         return f"/proc/{os.getpid()}/fd/{os.dup(file.fileno())}"

@@ -13,8 +13,7 @@ if __name__ == "__main__":
     gc.disable()  # Imports create no garbage worth collecting.
     from dejima.server.main import read_launch, run_node
 
-    reload_launch = partial(read_launch, Path(sys.argv[1]))
     try:
-        run_node(reload_launch(), reload_launch)
+        run_node(partial(read_launch, Path(sys.argv[1])))
     except DejimaError as error:
         sys.exit(f"error: {error}")

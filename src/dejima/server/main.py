@@ -5,7 +5,6 @@ import gc
 import logging
 import os
 import signal
-import sys
 from collections.abc import Callable
 from contextlib import AsyncExitStack, ExitStack
 from functools import partial
@@ -18,8 +17,10 @@ from dejima.config.launch import Launch, PeerLaunch, WitnessLaunch
 from dejima.errors import DatabaseUnavailableError, DejimaError, ReplacedError, StorageError
 from dejima.runtime.descriptors import raise_descriptor_limit
 from dejima.runtime.memory import compact_heap, compact_heap_when_idle, freeze_heap, retain_free_memory
+from dejima.runtime.tls import TlsIdentity
 from dejima.server.logs import configure_logging
 from dejima.server.process import NodeProcess
+from dejima.server.restarts import LoadedFiles, restart_process, take_inherited_files
 
 PROFILE_DIRECTORY_VARIABLE = "DEJIMA_PROFILE_DIRECTORY"
 
@@ -34,8 +35,10 @@ def read_launch(launch_file: Path) -> Launch:
     return launch
 
 
-def run_node(launch: Launch, reload_launch: Callable[[], Launch] | None = None) -> None:
-    """Run until SIGTERM or SIGINT, or raise `DejimaError`. SIGHUP calls `reload_launch`."""
+def run_node(load_launch: Callable[[], Launch]) -> None:
+    """Run until SIGTERM or SIGINT, or raise `DejimaError`. SIGHUP calls `load_launch` again."""
+    inherited_files = take_inherited_files()
+    launch = inherited_files.launch if inherited_files else load_launch()
     configure_logging(launch.name)
     os.umask(0o077)  # Logs, snapshots and restored databases hold private rows.
     raise_descriptor_limit()
@@ -44,7 +47,7 @@ def run_node(launch: Launch, reload_launch: Callable[[], Launch] | None = None) 
         if profile_directory := os.environ.get(PROFILE_DIRECTORY_VARIABLE):
             _start_profiler(stack, Path(profile_directory) / f"{launch.name}-{os.getpid()}.prof")
         try:
-            uvloop.run(_serve(launch, reload_launch or (lambda: launch)))
+            uvloop.run(_serve(launch, load_launch, inherited_files))
         except DejimaError:
             raise
         except OSError as error:
@@ -55,9 +58,11 @@ def run_node(launch: Launch, reload_launch: Callable[[], Launch] | None = None) 
     logger.info("stopped")
 
 
-async def _serve(launch: Launch, reload_launch: Callable[[], Launch]) -> None:
+async def _serve(
+    launch: Launch, load_launch: Callable[[], Launch], inherited_files: LoadedFiles | None
+) -> None:
     async with AsyncExitStack() as resources:
-        process = NodeProcess(launch, resources)
+        process = NodeProcess(launch, resources, inherited_files)
         gc.freeze()
         gc.enable()  # The syntax trees of compiled rules are cyclic garbage, and would fragment the heap.
         await _start_role(process, process.launch)
@@ -66,14 +71,29 @@ async def _serve(launch: Launch, reload_launch: Callable[[], Launch]) -> None:
         compact_heap()
         resources.callback(asyncio.create_task(compact_heap_when_idle()).cancel)
         try:
-            return await process.run_until_stopped(reload_launch)
+            return await process.run_until_stopped(load_launch)
         except DatabaseUnavailableError:
             logger.warning("database_connection_lost")
         except ReplacedError as error:
             logger.warning("demoted", extra={"cause": str(error)})
     # The server may come back without its last commits, so recover exactly as after a crash.
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
-    os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+    keeps_files = process.has_refused_files or not _can_load_files(load_launch)
+    restart_process(process.get_loaded_files() if keeps_files else None)
+
+
+def _can_load_files(load_launch: Callable[[], Launch]) -> bool:
+    from dejima.api.certificate import load_tls_context
+
+    try:
+        launch = load_launch()
+        assert isinstance(launch, PeerLaunch)
+        TlsIdentity(launch)
+        load_tls_context(launch)
+    except (DejimaError, OSError) as error:
+        logger.error("reload_failed", extra={"cause": str(error)})
+        return False
+    return True
 
 
 async def _start_role(process: NodeProcess, launch: Launch) -> None:

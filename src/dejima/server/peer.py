@@ -102,7 +102,9 @@ async def start_peer(
     )
     launch = get_current_launch(process)
     files = Files(launch.alliance, launch.peer)
-    secret = read_idempotency_secret(Path(launch.private_key_file))
+    secret = read_idempotency_secret(
+        Path(launch.private_key_file), process.credentials.get("private_key_file")
+    )
     peer = Peer(files, managed_database, scans, recovery.state, secret, Random(), time.time())
     peer.set_trial_concurrency(1 + launch.trial_workers)  # The server runs one job while workers compute.
     peer.discard_when_ready(storage.unlogged_prepared_ids)
@@ -171,9 +173,10 @@ async def start_peer(
         return (workers or apis.context).prepare_reload(new_launch)
 
     restore_client_credentials, contexts = load_credentials(client_launch), process.identity.contexts
+    credentials = process.credentials
 
     def restore_credentials() -> None:
-        process.identity.contexts = contexts
+        process.identity.contexts, process.credentials = contexts, credentials
         restore_client_credentials()
 
     process.get_fence_reason = lambda: service.get_status().fence_reason

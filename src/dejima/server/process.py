@@ -23,7 +23,8 @@ from dejima.errors import DejimaError
 from dejima.runtime.gossip import Gossip
 from dejima.runtime.tls import EXPIRY_NOTICE_SECONDS, TlsIdentity
 from dejima.server.publications import PublicationStore
-from dejima.server.reloads import Reloader, list_repairable_groups
+from dejima.server.reloads import Activation, Reloader, list_repairable_groups
+from dejima.server.restarts import LoadedFiles, read_credentials
 
 EXPIRY_CHECK_SECONDS = 3600
 READY_CHECK_SECONDS = 0.02
@@ -40,19 +41,29 @@ def get_directory_owner(launch: NodeLaunch) -> str:
 class NodeProcess:
     """A role adds what it opens to `resources`, which close in reverse order, and sets the hooks."""
 
-    def __init__(self, launch: Launch, resources: AsyncExitStack) -> None:
+    def __init__(
+        self, launch: Launch, resources: AsyncExitStack, inherited_files: LoadedFiles | None
+    ) -> None:
         self.data_directory = Path(launch.data_directory)
         publications = PublicationStore(self.data_directory)
         self.launch = publications.merge_into(launch)
         self.resources = resources
         self.client_key_copy: str | None = None
-        """At a replica, the path of a copy of the client certificate and key that are in effect."""
+        """If set, the path of the client certificate and key with which the client ports start."""
+        self.has_refused_files = inherited_files is not None
         self._client_expiry_time = math.inf
         self._reload_count = 0
         self._report_timer: asyncio.TimerHandle | None = None
-        self.identity = TlsIdentity(self.launch)
+        credentials_launch = launch
+        if inherited_files is not None:
+            from dejima.api.certificate import copy_client_key
+
+            credentials_launch = inherited_files.copy_credentials()
+            self.client_key_copy = copy_client_key(credentials_launch).client_certificate_file
+        self.identity = TlsIdentity(publications.merge_into(credentials_launch))
+        self.credentials = read_credentials(credentials_launch)
         self.reloader = Reloader(launch, publications)
-        self.reloader.loaders.append(self.identity.prepare_reload)
+        self.reloader.loaders += [self.identity.prepare_reload, self._load_credentials]
         self.reloader.hooks.append(self._use_launch)
         self.gossip = Gossip(
             publications,
@@ -71,6 +82,14 @@ class NodeProcess:
         self.allow_repairs: Callable[[set[str]], None] = lambda _: None
         self.are_standbys_informed: Callable[[], bool] = lambda: True
         """Whether the standbys that could take over know the credentials that this process has removed."""
+
+    def _load_credentials(self, launch: Launch) -> Activation:
+        return partial(setattr, self, "credentials", read_credentials(launch))
+
+    def get_loaded_files(self) -> LoadedFiles:
+        launch = self.reloader.get_active_launch()
+        assert isinstance(launch, PeerLaunch)
+        return LoadedFiles(launch, self.credentials)
 
     def _use_launch(self, launch: Launch) -> None:
         self.launch = launch
@@ -114,9 +133,8 @@ class NodeProcess:
         if isinstance(launch, PeerLaunch) and launch.client_certificate_file:
             from dejima.certificates import get_expiry_time
 
-            with suppress(OSError, ValueError):  # The client ports report an unusable file.
-                path = Path(self.client_key_copy or launch.client_certificate_file)
-                self._client_expiry_time = get_expiry_time(path.read_bytes())
+            with suppress(KeyError, ValueError):  # The client ports report an unusable file.
+                self._client_expiry_time = get_expiry_time(self.credentials["client_certificate_file"])
 
     def _check_certificate_expiry(self) -> None:
         """Witnesses and mirrors have no status or metrics, so every node also logs this."""
@@ -143,6 +161,7 @@ class NodeProcess:
     def _reload_configuration(self, reload_launch: Callable[[], Launch]) -> None:
         mode_file = self.data_directory / RELOAD_MODE_FILE_NAME
         self._reload_count += 1
+        self.has_refused_files = False
         report = partial(self._report_reload, self._reload_count)
         previous, certificate = self.reloader.get_accepted_launch(), self.identity.contexts.own_certificate
 
@@ -174,6 +193,7 @@ class NodeProcess:
         if self._report_timer is not None:
             self._report_timer.cancel()
         if cause:
+            self.has_refused_files = True
             self._write_file("reloaded", cause)
             self._report_timer = loop.call_later(REFUSAL_RETENTION_SECONDS, self._erase_refusal)
         elif self.are_standbys_informed():

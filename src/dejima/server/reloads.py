@@ -50,6 +50,10 @@ class Reloader:
         """Return the launch whose credentials this node accepts. Of a publication, it has the generations."""
         return self._credentials_launch
 
+    def get_active_launch(self) -> Launch:
+        """Return the node's own files that are in effect, without any publication."""
+        return self._active_launch
+
     def load_initial_files(self, started_launch: Launch, restore_credentials: Activation) -> None:
         """Call this after adding the loaders. It reloads if `started_launch` is no longer current.
 

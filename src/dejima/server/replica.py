@@ -11,7 +11,7 @@ from random import SystemRandom
 
 from msgspec import msgpack
 
-from dejima.api.certificate import copy_client_key, load_tls_context
+from dejima.api.certificate import copy_client_key, load_tls_context, replace_client_key
 from dejima.api.standby import start_standby_api
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.database.connect import get_sqlite_path
@@ -68,7 +68,8 @@ async def start_replica(process: NodeProcess, launch: PeerLaunch) -> None:
         load_tls_context(copy := copy_client_key(new_launch))
         return partial(setattr, process, "client_key_copy", copy.client_certificate_file)
 
-    load_client_key(launch)()
+    if process.client_key_copy is None:
+        load_client_key(launch)()
     process.reloader.loaders.append(load_client_key)
     process.reloader.hooks.append(reload_launch)
     task = asyncio.create_task(_run_roles(process, register, storage))
@@ -156,7 +157,8 @@ async def _run_standby(
         resources.push_async_callback(server.wait_for_upload)
         resources.callback(server.close)
         resources.callback((await start_listener(server.create_connection, launch.listen_address)).close)
-        context = await start_standby_api(_get_launch(process), resources)
+        client_launch = replace_client_key(_get_launch(process), process.client_key_copy)
+        context = await start_standby_api(client_launch, resources)
 
         def load_credentials(new_launch: Launch) -> Activation:
             assert isinstance(new_launch, PeerLaunch)

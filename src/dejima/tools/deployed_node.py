@@ -42,8 +42,7 @@ def _run_node(
 
     data_path = Path(data_directory) if data_directory else None
     deployment = Deployment(Path(directory), name, listen_address or None, data_path, int(replica_index or 0))
-    create_launch = partial(_LAUNCH_FACTORIES[role], deployment)
-    run_node(create_launch(), create_launch)
+    run_node(partial(_LAUNCH_FACTORIES[role], deployment))
 
 
 if __name__ == "__main__":
