@@ -11,4 +11,7 @@
 
 **Cost.** A server that needs over 3 s for that query counts as unavailable, whatever `connect_timeout` is. No further round trip.
 
+**Open.** The clients can still fill the pool, whose size the peer does not know, and DDL is then refused
+(`tests/postgresql/test_known_connection_limits.py`). No fix was tried.
+
 **Test.** `tests/sessions/test_pooler.py`

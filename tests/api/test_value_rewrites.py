@@ -208,6 +208,13 @@ def test_uuid_read_from_a_private_table_does_not_block_a_shared_key(connection):
     assert connection.execute("SELECT id FROM car").fetchall() == [(KEY,)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the usual spellings are compared")
+def test_uncommitted_uuid_in_computed_mixed_case_is_compared_by_value(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"INSERT INTO badge VALUES ('A' || '{str(KEY)[1:]}')")
+        assert connection.execute("DELETE FROM badge WHERE id = %s", [KEY]).rowcount == 1
+
+
 def test_computed_uuid_is_compared_by_value(connection):
     with connection.transaction(force_rollback=True):
         connection.execute(f"INSERT INTO badge VALUES (upper('{KEY}'))")
