@@ -1,0 +1,207 @@
+"""A SQLite member converts assigned values and parameters as plain PostgreSQL does for the same driver."""
+
+import asyncio
+from datetime import datetime
+from decimal import Decimal
+from urllib.parse import urlsplit
+
+import asyncpg
+import psycopg
+import pytest
+
+from dejima.client import Client
+from tests.support.alliances import create_item_alliance
+
+SHARED_SCHEMA = "CREATE TABLE wallet (id INTEGER PRIMARY KEY, cents BIGINT);"
+SCHEMA = """CREATE TABLE ride (id INTEGER PRIMARY KEY, cents BIGINT, seats INTEGER, rate NUMERIC,
+    weight DOUBLE PRECISION, active BOOLEAN, note TEXT, started TIMESTAMP, billed_on DATE);
+INSERT INTO ride VALUES (1, 1001, 3, 0.5, 0.5, true, '5', '2024-03-01T10:00:00', '2024-03-01'),
+    (2, 1002, 10, 1.25, 1.25, false, 'b', '2024-03-01T23:00:00', NULL);"""
+NOON = "2024-03-01T12:00:00"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_alliance):
+    alliance = create_item_alliance("ab")
+    alliance.peers["a"]["managed_tables"] = "all"
+    alliance.schemas["a"] += SHARED_SCHEMA + SCHEMA
+    alliance.schemas["b"] += SHARED_SCHEMA
+    views = dict.fromkeys("ab", "SELECT id, cents FROM wallet")
+    alliance.add_group("ab", views, table="wallet", columns={"id": "integer", "cents": "integer"})
+    return start_module_alliance(alliance)
+
+
+@pytest.fixture(scope="module")
+def urls(cluster, create_postgresql_database):
+    """Those of the SQLite member and of plain PostgreSQL."""
+    reference_url = create_postgresql_database()
+    with psycopg.connect(reference_url) as connection:
+        connection.execute(SHARED_SCHEMA + SCHEMA)
+    return cluster.manifest.peers["a"].sql_url, reference_url
+
+
+def fetch_rows(url, sql, parameters):
+    with (
+        psycopg.connect(url, autocommit=True, cursor_factory=psycopg.RawCursor) as connection,
+        connection.transaction(force_rollback=True),
+    ):
+        return sorted(connection.execute(sql, parameters))
+
+
+def assert_equal_results(urls, sql, parameters):
+    actual, expected = (fetch_rows(url, sql, parameters) for url in urls)
+    assert actual == expected
+
+
+@pytest.mark.parametrize(
+    ("expression", "parameters"),
+    [
+        ("(cents * $1::INTEGER) / CAST($2::INTEGER AS NUMERIC)", [110, 100]),
+        ("cents / $1", [Decimal(2)]),
+        ("-cents / $1", [Decimal(2)]),
+        ("cents / $1", [2.0]),
+        ("cents+$1", [Decimal("1.5")]),
+        ("100 * $1", [Decimal("1.005")]),
+        ("(SELECT sum(cents) FROM ride) / $1", [2]),
+        ("(SELECT avg(seats) FROM ride)", []),
+        ("cents * 0.5", []),
+        ("cents * rate", []),
+        ("abs(cents * rate)", []),
+        ("cents * weight", []),
+        ("coalesce(cents / $1, 0)", [Decimal(2)]),
+        ("CAST(cents * rate AS NUMERIC)", []),
+        ("CAST(cents AS DOUBLE PRECISION) / 2", []),
+        ("CASE WHEN weight < 1 THEN cents / $1 END", [Decimal(2)]),
+        ("coalesce(cents / $1, 0) + 1", [Decimal(4)]),
+    ],
+)
+@pytest.mark.xfail(strict=True, reason="an integer column keeps the fraction")
+def test_update_rounds_for_an_integer_column(urls, expression, parameters):
+    sql = (
+        f"UPDATE ride SET cents={expression}, rate = {expression} RETURNING id, cents, round(rate, 2) > cents"
+    )
+    assert_equal_results(urls, sql, parameters)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "INSERT INTO wallet VALUES (1, 5 / $1), (2, 7 / $1), (3, NULL)",
+        "INSERT INTO wallet (cents, id) VALUES (5 / $1, 1)",
+        "INSERT INTO wallet SELECT id, cents / $1 AS half FROM ride ORDER BY half, id LIMIT 1",
+        "INSERT INTO wallet SELECT 5, 1 UNION ALL SELECT id, cents / $1 FROM ride",
+        "INSERT INTO wallet SELECT id, cents / $1 FROM ride WHERE id > 0 ON CONFLICT DO NOTHING",
+        "INSERT INTO wallet WITH half AS (SELECT id, cents / $1 FROM ride) SELECT * FROM half",
+        "WITH half AS (SELECT id, cents / $1 AS cents FROM ride) INSERT INTO wallet SELECT * FROM half",
+        "INSERT INTO ride (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET cents = ride.cents / $1",
+        'UPDATE Ride AS r SET ("cents", Seats) = (r.cents / $1, seats / $1)',
+        "UPDATE ride SET (seats, cents) = (SELECT 1, 5 / $1)",
+        "UPDATE ride SET cents = half FROM (SELECT 5 / $1 AS half) AS source",
+    ],
+)
+@pytest.mark.xfail(strict=True, reason="an integer column keeps the fraction")
+def test_each_form_of_assignment_rounds(urls, sql):
+    assert_equal_results(urls, f"{sql} RETURNING id, cents", [Decimal(2)])
+
+
+@pytest.mark.xfail(strict=True, reason="an integer column keeps the fraction")
+def test_rounded_quotient_reaches_the_other_member(cluster):
+    peer = cluster.manifest.peers["a"]
+    with (
+        psycopg.connect(peer.sql_url, autocommit=True) as connection,
+        Client(peer.http_url, token=urlsplit(peer.sql_url).password) as client,
+    ):
+        connection.execute("INSERT INTO wallet VALUES (100, 1001)")
+        connection.execute("UPDATE ab_wallet SET cents = cents / %s", [Decimal(2)])
+        client.execute_statement("UPDATE wallet SET cents = cents / :divisor", {"divisor": Decimal(2)})
+    assert cluster.query_rows("b", "SELECT cents FROM wallet") == [(251,)]
+
+
+@pytest.mark.parametrize(
+    ("sql", "value"),
+    [
+        ("UPDATE ride SET billed_on = $1::date WHERE started < $1 RETURNING id, billed_on", NOON),
+        ("UPDATE ride SET billed_on = CAST($1 AS DATE) WHERE (started > $1) RETURNING id", NOON),
+        ("SELECT $1::date IS NULL, a.id FROM ride a JOIN ride b ON a.id = b.id AND a.started > $1", NOON),
+        ("SELECT $1::date IS NULL, id FROM (SELECT id FROM ride WHERE started > $1) AS late", NOON),
+        ("SELECT id FROM ride WHERE active = $1 OR $1::text IS NULL", "true"),
+        ("SELECT id FROM ride WHERE seats * 2 > $1 OR $1::varchar IS NULL", "7"),
+    ],
+)
+@pytest.mark.xfail(strict=True, reason="the cast types the parameter")
+def test_first_analyzed_occurrence_types_a_parameter(urls, sql, value):
+    assert_equal_results(urls, sql, [value])
+
+
+@pytest.mark.xfail(strict=True, reason="the cast types the parameter")
+def test_described_parameter_has_the_type_of_its_first_analyzed_occurrence(urls):
+    async def fetch_results(url):
+        connection = await asyncpg.connect(url)
+        try:
+            await connection.execute("BEGIN")
+            update = "UPDATE ride SET billed_on = $1::date WHERE started < $1 RETURNING id, billed_on"
+            query = "SELECT id FROM ride WHERE active = $1 OR $1::text IS NULL"
+            calls = (update, datetime.fromisoformat(NOON)), (query, False), (query, None)
+            return [sorted(map(tuple, await connection.fetch(*call))) for call in calls]
+        finally:
+            await connection.close()
+
+    actual, expected = (asyncio.run(fetch_results(url)) for url in urls)
+    assert actual == expected
+
+
+@pytest.mark.parametrize(
+    ("expression", "value"),
+    [
+        ("CAST($1 AS timestamp(3)) IS NULL", None),
+        ("CAST($1 AS timestamp(3))", NOON),
+        ("CAST($1 AS timestamp(3))", datetime(2024, 12, 31, 23, 59, 59, 999500)),
+        ("CAST($1::timestamp AS TIMESTAMP(0))", "1999-03-01 12:00:00.5"),
+        ("CAST($1 AS timestamp(3) with time zone)", f"{NOON}.12345+02:00"),
+        ("CAST($1 AS timestamp(6) with time zone)", f"{NOON}.12345+02:00"),
+        ("$1::timestamp(2) without time zone", f"{NOON}.125"),
+        ("CAST($1 AS time(1))", "09:30:59.96"),
+    ],
+)
+@pytest.mark.xfail(strict=True, reason="a precision is refused")
+def test_cast_rounds_to_its_precision(urls, expression, value):
+    assert_equal_results(urls, f"SELECT {expression} IS NULL", [value])
+    if value:
+        [(actual,)], [(expected,)] = (fetch_rows(url, f"SELECT {expression}", [value]) for url in urls)
+        assert type(expected).fromisoformat(str(actual)) == expected
+
+
+@pytest.mark.parametrize(
+    ("sql", "value"),
+    [
+        ("UPDATE ride SET cents = cents / $1, rate = rate / $1 RETURNING cents, rate", 2),
+        ("UPDATE ride SET cents = cents + $1, weight = weight * 0.5 RETURNING cents, weight", 2**62),
+        ("UPDATE ride SET cents = cents + $1 RETURNING cents", Decimal(2**62)),
+        ("UPDATE ride SET cents = cents * $1::numeric RETURNING id, cents", None),
+        ("UPDATE ride SET seats = seats + 1 WHERE cents = 2003 / $1 RETURNING id", Decimal(2)),
+        ("UPDATE ride SET note = $1::text WHERE id = $1 RETURNING id, note", "1"),
+        ("SELECT id FROM ride WHERE billed_on = $1::date AND started > $1", NOON),
+        ("SELECT id, billed_on IS DISTINCT FROM $1::date FROM ride WHERE started > $1", NOON),
+        ("SELECT 0 WHERE $1::date IS NULL UNION SELECT id FROM ride JOIN (SELECT 1) b ON started > $1", NOON),
+        ("SELECT id FROM ride WHERE note = $1 OR $1::text IS NULL", "5"),
+        ("SELECT id FROM ride WHERE lower(note) = $1 OR $1::text IS NULL", "5"),
+        ("SELECT id FROM ride WHERE $1 = '' OR note = $1::text", "5"),
+        ("SELECT id FROM ride WHERE weight = $1 OR note = $1::text", "5"),
+        ("SELECT id FROM ride WHERE weight = $1 OR seats = $1::int", "3"),
+        ("SELECT id FROM ride WHERE active = $1 OR $1::text IS NULL", None),
+    ],
+)
+def test_other_statements_keep_their_results(urls, sql, value):
+    assert_equal_results(urls, sql, [value])
+
+
+def test_later_text_cast_does_not_hide_an_unknown_type(urls):
+    sql = "SELECT id FROM ride WHERE json_array(seats) ->> 0 = $1 OR $1::text IS NULL"
+    with pytest.raises(psycopg.errors.IndeterminateDatatype, match=r"write \$1::bigint"):
+        fetch_rows(urls[0], sql, ["3"])
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DatatypeMismatch, reason="only arithmetic is rounded")
+@pytest.mark.parametrize(("expression", "parameters"), [("$1", [Decimal("1.5")]), ("1.5", []), ("rate", [])])
+def test_update_without_arithmetic_rounds(urls, expression, parameters):
+    assert_equal_results(urls, f"UPDATE ride SET cents = {expression} RETURNING cents", parameters)
