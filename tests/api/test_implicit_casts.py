@@ -128,12 +128,10 @@ def test_rounded_quotient_reaches_the_other_member(cluster):
         ("SELECT id FROM ride WHERE seats * 2 > $1 OR $1::varchar IS NULL", "7"),
     ],
 )
-@pytest.mark.xfail(strict=True, reason="the cast types the parameter")
 def test_first_analyzed_occurrence_types_a_parameter(urls, sql, value):
     assert_equal_results(urls, sql, [value])
 
 
-@pytest.mark.xfail(strict=True, reason="the cast types the parameter")
 def test_described_parameter_has_the_type_of_its_first_analyzed_occurrence(urls):
     async def fetch_results(url):
         connection = await asyncpg.connect(url)

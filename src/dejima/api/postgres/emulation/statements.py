@@ -40,8 +40,10 @@ FRACTIONAL_TYPES = {700: "float", 701: "float", values.NUMERIC_OID: "decimal"}
 DIVISION_TYPES = values.CONVERTED_TYPES | {
     values.get_type_oid(name): "integer" for name in ("smallint", "integer", "bigint")
 }
-TRUNCATING_TYPES = {values.get_type_oid(name): name for name in ("date", "time", "timestamp")}
-"""A cast to one of these types can discard a part of a timestamp."""
+TRUNCATING_TYPES = {
+    values.get_type_oid(name): name for name in ("date", "time", "timestamp", "text", "varchar")
+}
+"""A cast to one of these types can discard a part of a timestamp, or the type of a number or a boolean."""
 INDETERMINATE_DATATYPE = "42P18"
 NO_DATA = messages.NoData().to_wire()
 
@@ -165,7 +167,9 @@ class PreparedStatement:
             value = values.decode_value(data[index], oid, is_binary)
             cast = self.translation.casts.get(index)
             if cast and index in self.translation.copied_indexes:
-                parameters[syntax.get_copy_name(index)] = cast.convert_value(value)
+                is_parsed = index in self._untyped_indexes and not is_binary and type(value) is not str
+                operand = values.decode_value(data[index], cast.oid, False) if is_parsed else value
+                parameters[syntax.get_copy_name(index)] = cast.convert_value(operand)
                 cast = None
             if cast and cast != (oid, ()):
                 value = cast.convert_value(value)

@@ -49,6 +49,13 @@ SORTED_INSERT_PATTERN = re.compile(
     r"\) AS imp_sen\((?P<aliases>(?:p\d++, )++)sen_counter\) ORDER BY sen_counter"
 )
 """SQLAlchemy's multi-row INSERT, whose column aliases on VALUES SQLite lacks."""
+_ANALYSIS_ORDERS = {
+    "select": ("from", "select", "where", "having", "order", "group", "limit", "do", "returning"),
+    "update": ("update", "from", "where", "returning", "set"),
+}
+"""The keywords of each statement's clauses, in the order of PostgreSQL's parser/analyze.c."""
+_MAX_ANALYSIS_KEY_LENGTH = 96
+"""It covers 32 levels of parentheses, and keeps memory linear for deeper nesting."""
 
 
 class Translation(Struct):
@@ -63,7 +70,7 @@ class Translation(Struct):
     casts: dict[int, Cast] = {}
     """The removed casts, by parameter index."""
     uncast_indexes: dict[int, bool] = {}
-    """For each parameter that occurs without a cast, whether its first occurrence has none."""
+    """For each parameter that occurs without a cast, whether PostgreSQL analyzes such an occurrence first."""
     copied_indexes: frozenset[int] = frozenset()
     """The parameters whose cast converts a copy, so that their other occurrences keep the sent value."""
     constants: dict[str, object] = {}
@@ -109,7 +116,7 @@ def translate_statement(sql: str, copied_indexes: frozenset[int] = frozenset()) 
             token.text.strip('"`[]') in ("last_insert_rowid", "changes") for token in tokens.items
         ),
     )
-    pieces, offset = [], 0
+    pieces, offset, has_cast = [], 0, dict[int, bool]()
     for index, (text, start, end) in enumerate(tokens.items):
         if text[0] == "'" and tokens.items[index - 1] == ("e", start - 1, start):
             start -= 1
@@ -126,8 +133,39 @@ def translate_statement(sql: str, copied_indexes: frozenset[int] = frozenset()) 
                 value_sql = _translate_value(sql[start:end], cast, translation)
             pieces += [sql[offset:start], value_sql]
             offset = cast_end
+            if PARAMETER_PATTERN.fullmatch(text):
+                has_cast[index] = cast is not None
     translation.sql = "".join(pieces) + sql[offset:]
+    is_mixed = len({(tokens[index], each) for index, each in has_cast.items()}) > len(
+        {tokens[index] for index in has_cast}
+    )
+    first_has_cast = dict[int, bool]()
+    for index in sorted(has_cast, key=_list_analysis_keys(tokens).__getitem__) if is_mixed else has_cast:
+        parameter_index = int(tokens[index][1:]) - 1
+        first_has_cast.setdefault(parameter_index, has_cast[index])
+        if not has_cast[index]:
+            translation.uncast_indexes[parameter_index] = not first_has_cast[parameter_index]
     return translation
+
+
+def _list_analysis_keys(tokens: Tokens) -> list[tuple[int, ...]]:
+    """Return for each token a sort key that gives the order in which PostgreSQL analyzes the clauses."""
+    keys: list[tuple[int, ...]] = []
+    prefix: tuple[int, ...] = ()
+    clauses: tuple[str, ...] = ()
+    query_start, rank, stack = 0, 0, []
+    for index, (text, _, _) in enumerate(tokens.items):
+        if text in _ANALYSIS_ORDERS and tokens[index - 1] not in ("do", "for", "key"):
+            clauses, query_start = _ANALYSIS_ORDERS[text], index
+        if text in clauses and tokens[index - 1] != "distinct":
+            rank = clauses.index(text)
+        keys.append((*prefix, query_start, rank, index))
+        if text == "(":
+            stack.append((prefix, clauses, query_start, rank))
+            prefix, clauses = keys[-1][:_MAX_ANALYSIS_KEY_LENGTH], ()
+        elif text == ")" and stack:
+            prefix, clauses, query_start, rank = stack.pop()
+    return keys
 
 
 def unquote_string(literal: str) -> str:
@@ -187,9 +225,7 @@ def _translate_value(text: str, cast: Cast | None, translation: Translation) -> 
         translation.parameter_count = max(translation.parameter_count, number)
         if cast and translation.casts.setdefault(number - 1, cast) != cast:
             raise SqlError(errors.FEATURE_NOT_SUPPORTED, f"parameter {text} is cast to two types")
-        if not cast:
-            translation.uncast_indexes.setdefault(number - 1, number - 1 not in translation.casts)
-        elif number - 1 in translation.copied_indexes:
+        if cast and number - 1 in translation.copied_indexes:
             return f":{get_copy_name(number - 1)}"
         return f":{get_parameter_name(number - 1)}"
     if "'" not in text or (text[0] == "'" and not cast):
