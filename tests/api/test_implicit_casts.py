@@ -161,7 +161,6 @@ def test_described_parameter_has_the_type_of_its_first_analyzed_occurrence(urls)
         ("CAST($1 AS time(1))", "09:30:59.96"),
     ],
 )
-@pytest.mark.xfail(strict=True, reason="a precision is refused")
 def test_cast_rounds_to_its_precision(urls, expression, value):
     assert_equal_results(urls, f"SELECT {expression} IS NULL", [value])
     if value:

@@ -29,8 +29,9 @@ ESCAPE_STRING = r"(?<![\w$])[Ee]'(?:[^'\\]++|''|\\.?)*+'?"
 QUOTED_NAME = r'"(?:[^"]++|"")*+"?'
 NAME = rf"(?:{QUOTED_NAME}|[\w$]++)"
 TYPE_NAME = "|".join(sorted(OIDS_BY_NAME.keys() - {"interval"}, key=len, reverse=True))
+_ZONE_SUFFIX = r"(?P<zone> with(?:out)? time zone)?"
 CAST_PATTERN = re.compile(
-    rf"::({TYPE_NAME})\b(?:\((\d{{1,8}})(?:, ?(\d{{1,3}}))?\))?", re.IGNORECASE | re.ASCII
+    rf"::({TYPE_NAME})\b(?:\((\d{{1,8}})(?:, ?(\d{{1,3}}))?\){_ZONE_SUFFIX})?", re.IGNORECASE | re.ASCII
 )
 PARAMETER_PATTERN = re.compile(r"\$[0-9]{1,9}")
 ESCAPE_PATTERN = re.compile(rb"\\(?:([0-7]{1,3})|x([0-9a-fA-F]{1,2})|(.))", re.DOTALL)
@@ -40,7 +41,8 @@ _TEXT_TYPE_NAME = (
 )
 _CAST_END_PATTERN = re.compile(
     rf"(?:\s*::\s*(?P<inner>{_TEXT_TYPE_NAME})(?:\(6\))?)?"
-    rf"\s*\bas\s+(?P<type>(?(inner)(?P=inner)|(?:{_TEXT_TYPE_NAME})))(?:\(6\))?\s*\)",
+    rf"\s*\bas\s+(?P<type>(?(inner)(?P=inner)|(?:{_TEXT_TYPE_NAME})))"
+    rf"(?:\((?P<precision>[0-6])\){_ZONE_SUFFIX})?\s*\)",
     re.IGNORECASE | re.ASCII,
 )
 """It follows the operand of a CAST to a type that SQLite stores as text. 6 is the default precision."""
@@ -126,7 +128,7 @@ def translate_statement(sql: str, copied_indexes: frozenset[int] = frozenset()) 
             match = _CAST_END_PATTERN.match(sql, end) if is_in_cast else None
             # SQLite's cast yields a number. That of NULL stays if it can type a date or JSON result.
             if match and (text != "null" or match["inner"] or match["type"].lower() == "uuid"):
-                cast = Cast(OIDS_BY_NAME[match["type"].lower()])
+                cast = _create_cast(match["type"], match["zone"], match["precision"])
                 value_sql = _translate_value(sql[start:end], cast, translation) + " "
                 start, cast_end = tokens.items[index - 2].start, match.end()
             else:
@@ -211,10 +213,15 @@ def _parse_cast(sql: str, offset: int) -> tuple[Cast | None, int]:
     """Return the `::` cast at `offset`, if there is one, and the offset after it."""
     if (match := CAST_PATTERN.match(sql, offset)) is None:
         return None, offset
-    name, *modifiers = filter(None, match.groups())
     if sql.startswith("[", match.end()):  # SQLite would read the brackets as an alias.
         raise SqlError(errors.FEATURE_NOT_SUPPORTED, "a cast to an array is not supported")
-    return Cast(OIDS_BY_NAME[name.lower()], tuple(map(int, modifiers))), match.end()
+    return _create_cast(match[1], match["zone"], match[2], match[3]), match.end()
+
+
+def _create_cast(name: str, zone_suffix: str | None, *modifiers: str | None) -> Cast:
+    if (name := (name + (zone_suffix or "")).lower()) not in OIDS_BY_NAME:
+        raise SqlError(errors.FEATURE_NOT_SUPPORTED, f"a cast to {name} is not supported")
+    return Cast(OIDS_BY_NAME[name], tuple(map(int, filter(None, modifiers))))
 
 
 def _translate_value(text: str, cast: Cast | None, translation: Translation) -> str:

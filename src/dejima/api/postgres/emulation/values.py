@@ -95,6 +95,21 @@ def _parse_time(text: str) -> str:
     return text
 
 
+def _round_seconds(text: str, precision: int, *, is_time: bool) -> str:
+    """Round to `precision` fractional digits. As in PostgreSQL, a tie rounds away from `EPOCH`."""
+    if not re.search(rf"\.[0-9]{{{precision}}}0*+[1-9]", text):
+        return text
+    instant = datetime.fromisoformat(f"{EPOCH.date()}T{text}" if is_time else text.strip())
+    epoch, unit = EPOCH.replace(tzinfo=instant.tzinfo), MICROSECOND * 10 ** (6 - precision)
+    distance: timedelta = (abs(instant - epoch) + unit / 2) // unit * unit
+    if is_time:
+        return "24:00:00" if distance.days else (epoch + distance).time().isoformat()
+    try:
+        return (epoch + distance if instant > epoch else epoch - distance).isoformat()
+    except OverflowError:
+        raise SqlError(errors.INVALID_PARAMETER_VALUE, f"{text} rounds to the year 10000") from None
+
+
 def _unpack_number(layout: str, data: bytes) -> Any:
     return struct.unpack(layout, data)[0]
 
@@ -197,6 +212,8 @@ class Cast(NamedTuple):
             return value
         if name.startswith("character"):
             return value[: self.modifiers[0]]
+        if name.startswith("time") and self.modifiers[0] < 6 and not NUMBER_PATTERN.fullmatch(value):
+            return _round_seconds(value, self.modifiers[0], is_time=name == "time")
         if self.oid != NUMERIC_OID:
             raise SqlError(
                 errors.FEATURE_NOT_SUPPORTED, f"a cast to {name} with a precision is not supported"
