@@ -75,7 +75,6 @@ def assert_equal_results(urls, sql, parameters):
         ("coalesce(cents / $1, 0) + 1", [Decimal(4)]),
     ],
 )
-@pytest.mark.xfail(strict=True, reason="an integer column keeps the fraction")
 def test_update_rounds_for_an_integer_column(urls, expression, parameters):
     sql = (
         f"UPDATE ride SET cents={expression}, rate = {expression} RETURNING id, cents, round(rate, 2) > cents"
@@ -99,12 +98,10 @@ def test_update_rounds_for_an_integer_column(urls, expression, parameters):
         "UPDATE ride SET cents = half FROM (SELECT 5 / $1 AS half) AS source",
     ],
 )
-@pytest.mark.xfail(strict=True, reason="an integer column keeps the fraction")
 def test_each_form_of_assignment_rounds(urls, sql):
     assert_equal_results(urls, f"{sql} RETURNING id, cents", [Decimal(2)])
 
 
-@pytest.mark.xfail(strict=True, reason="an integer column keeps the fraction")
 def test_rounded_quotient_reaches_the_other_member(cluster):
     peer = cluster.manifest.peers["a"]
     with (

@@ -1,5 +1,6 @@
-"""The SQL functions that refuse arithmetic whose result in SQLite would be wrong."""
+"""The SQL functions that refuse or round arithmetic whose result in SQLite would be wrong."""
 
+import math
 import re
 from typing import Any
 
@@ -8,6 +9,8 @@ from dejima.transactions import Status
 
 OPERAND_FUNCTION = "dejima_check_operand"
 QUOTIENT_FUNCTION = "dejima_check_quotient"
+ROUND_DECIMAL_FUNCTION = "dejima_round_decimal"
+ROUND_FLOAT_FUNCTION = "dejima_round_float"
 ARITHMETIC_REMEDY = "compute it in the client, or with datetime(value, '+30 days') or unixepoch(value)"
 _TEMPORAL_PATTERN = re.compile("[0-9]{4}-[0-9]{2}-|[0-9]{2}:[0-9]{2}")
 
@@ -31,3 +34,24 @@ def check_quotient(*arguments: Any) -> Any:
         )
         raise StepError("unsupported_feature", message, status=Status.INVALID)
     return value
+
+
+def round_float(*arguments: Any) -> Any:
+    """Round a float to an integer, and a tie to the even one, as PostgreSQL does for a `float8`."""
+    [value] = arguments
+    if type(value) is not float:
+        return value
+    if abs(value) >= 2**63:
+        raise StepError(
+            "invalid_value", f"{value} is out of range for an integer column", status=Status.INVALID
+        )
+    return round(value)
+
+
+def round_decimal(*arguments: Any) -> Any:
+    """Round a float to an integer, and a tie away from zero, as PostgreSQL does for a `numeric`."""
+    [value] = arguments
+    # A float misses a decimal tie by its rounding error: 100 * 1.005 is 100.49999999999999.
+    if type(value) is float and abs(value % 1 - 0.5) <= min(2 * math.ulp(value), 1e-4):
+        return math.ceil(value) if value > 0 else math.floor(value)
+    return round_float(value)

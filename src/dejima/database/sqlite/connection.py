@@ -8,8 +8,12 @@ from dejima.database.refusals import FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, St
 from dejima.database.sqlite.arithmetic import (
     OPERAND_FUNCTION,
     QUOTIENT_FUNCTION,
+    ROUND_DECIMAL_FUNCTION,
+    ROUND_FLOAT_FUNCTION,
     check_operand,
     check_quotient,
+    round_decimal,
+    round_float,
 )
 from dejima.database.sqlite.collations import register_collations
 from dejima.database.sqlite.damage import is_corruption, mark_corrupt
@@ -50,6 +54,8 @@ def open_connection(filename: str, flags: int) -> apsw.Connection:
     register_collations(connection)
     connection.create_scalar_function(OPERAND_FUNCTION, check_operand, 1, deterministic=True)
     connection.create_scalar_function(QUOTIENT_FUNCTION, check_quotient, 1, deterministic=True)
+    connection.create_scalar_function(ROUND_DECIMAL_FUNCTION, round_decimal, 1, deterministic=True)
+    connection.create_scalar_function(ROUND_FLOAT_FUNCTION, round_float, 1, deterministic=True)
     connection.create_scalar_function(REFUSAL_FUNCTION, refuse_spelling, 1)
     connection.create_scalar_function(ORIGIN_FUNCTION, lambda *_: None, 0)  # ALTER TABLE checks triggers.
     return connection

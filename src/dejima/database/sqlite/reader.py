@@ -205,11 +205,19 @@ class SqliteReader:
     @cached_property
     def temporal_names(self) -> set[str]:
         """The names of the columns that may be dates or times."""
+        return self._find_column_names(None, "date", "time", "timestamp", "timestamptz")
+
+    @cached_property
+    def fractional_names(self) -> set[str]:
+        """The names of the columns that may be floats or decimals."""
+        return self._find_column_names(None, "float", "decimal")
+
+    def _find_column_names(self, *type_names: str | None) -> set[str]:
         return {
             name
             for table in (*self.catalog.tables, *self.catalog.views, *self.catalog.unmanaged_tables)
             for name, type_name in self._read_column_types(table).items()
-            if type_name in (None, "date", "time", "timestamp", "timestamptz")
+            if type_name in type_names
         }
 
     def list_read_tables(self, view: str) -> set[str]:

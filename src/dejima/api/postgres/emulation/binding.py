@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, cast
 from msgspec import Struct
 
 from dejima.api.postgres.emulation.arithmetic import rewrite_arithmetic
+from dejima.api.postgres.emulation.assignments import round_assignments
 from dejima.api.postgres.emulation.inference import Description, describe_statement
 from dejima.api.postgres.emulation.spellings import (
     SPELLED_TYPES,
@@ -363,6 +364,7 @@ def _bind_statement(
         return attach_original(refusing, statement)
     sql = statement.sql
     if binder.has_decimal_division(type_names):
+        sql = round_assignments(reader, sql, decimal_types)
         sql = rewrite_arithmetic(reader, sql, (), decimal_types, checks_only_quotients=True)
     rewritten = Statement(sql, statement.parameters, statement.expected_row_count)
     return attach_original(binder.convert_statement(rewritten, type_names, resolved), statement)

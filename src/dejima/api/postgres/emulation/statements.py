@@ -13,6 +13,11 @@ from pygwire import messages
 from dejima.api.postgres import errors
 from dejima.api.postgres.emulation import syntax, values
 from dejima.api.postgres.emulation.arithmetic import OPERATOR_PATTERN, may_need_rewrite, rewrite_arithmetic
+from dejima.api.postgres.emulation.assignments import (
+    COMPUTATION_PATTERN,
+    may_compute_fraction,
+    round_assignments,
+)
 from dejima.api.postgres.emulation.binding import TEMPORAL_TYPES, ParameterBinder, create_binder
 from dejima.api.postgres.emulation.commands import parse_command
 from dejima.api.postgres.emulation.conditions import find_boolean_columns
@@ -107,8 +112,24 @@ class PreparedStatement:
         )
         return await transactions.call_reader(read)
 
-    async def _rewrite_arithmetic(self, transactions: TransactionManager) -> str:
+    async def _round_assignments(self, transactions: TransactionManager) -> str:
         sql = self.translation.sql
+        is_assignment = self.translation.keyword in ("INSERT", "REPLACE", "UPDATE")
+        if not is_assignment or not COMPUTATION_PATTERN.search(re.sub(syntax.STRING, "0", sql)):
+            return sql
+        converted_types = self._find_converted_types()
+        decimal_types = {name: kind for name, kind in converted_types.items() if kind == "decimal"}
+        types = tuple((dict(self._fractional_types) | decimal_types).items())
+        if (
+            types
+            or (self._binder and self._binder.has_decimal_division(converted_types))
+            or transactions.context.queries.read_inline(partial(may_compute_fraction, sql=sql))
+        ):
+            return await transactions.call_reader(partial(round_assignments, sql=sql, parameter_types=types))
+        return sql
+
+    async def _rewrite_arithmetic(self, transactions: TransactionManager) -> str:
+        sql = await self._round_assignments(transactions)
         if self.command or self.tag == "COPY" or not OPERATOR_PATTERN.search(re.sub(syntax.STRING, "0", sql)):
             return sql
         names = [
