@@ -12,3 +12,8 @@ three rows and returned two.
 **Cost.** Such a statement must use `EXISTS` or `DISTINCT`. Speed is unmeasured.
 
 **Test.** `tests/sessions/test_repeated_matches.py::test_nested_deletion_with_repeated_matches_is_refused`
+
+**Open.** An independent tester (a model), clients, reported the refusal as a regression: 683fc72 deleted the rows. When the peer sees the
+repeated match, the outer query has already read both rows, so accepting it would give a wrong `count(*)` or `sum`. A fix needs the view's
+trigger to keep each statement's deleted keys and to skip a repeated one. That was not attempted.
+`test_nested_deletion_returns_each_row_once` is an expected failure.

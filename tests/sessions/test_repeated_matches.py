@@ -61,3 +61,10 @@ def test_nested_deletion_with_repeated_matches_is_refused(cluster, connect, sql)
     with pytest.raises(psycopg.Error, match="matches one row several times"):
         connect().execute(sql)
     assert cluster.query_rows("a", "SELECT count(*) FROM item") == [(10,)]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.IntegrityError, reason="the outer query has read both matches")
+def test_nested_deletion_returns_each_row_once(cluster, connect):
+    sql = f"WITH deleted AS ({DELETE} RETURNING id) SELECT DISTINCT id FROM deleted"
+    assert sorted(connect().execute(sql)) == [(1,), (2,)]
+    assert cluster.query_rows("a", "SELECT count(*) FROM item") == [(8,)]
