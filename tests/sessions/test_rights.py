@@ -273,6 +273,69 @@ def test_token_can_repeat_definitions_and_drop_a_table_with_its_triggers(connect
     assert get_result(connection, "SELECT author, to_regproc('keep_row') FROM fare_log") == [("a", None)]
 
 
+@pytest.fixture
+def create_audit_trail(connect):
+    """A function that creates the table trip, whose trigger inserts into `audit_table`."""
+
+    def create_tables(audit_table="trip_audit"):
+        connect().execute(f"""CREATE TABLE trip (id int PRIMARY KEY);
+            CREATE TABLE trip_audit (id int PRIMARY KEY, author member_name);
+            CREATE FUNCTION record_trip() RETURNS trigger LANGUAGE plpgsql
+                AS 'BEGIN INSERT INTO {audit_table} (id) VALUES (NEW.id); RETURN NULL; END';
+            CREATE TRIGGER record_trip AFTER INSERT ON trip FOR EACH ROW EXECUTE FUNCTION record_trip()""")
+
+    yield create_tables
+    connect().execute("""DROP SCHEMA IF EXISTS other CASCADE;
+        DROP TABLE IF EXISTS trip_audit, former_audit, trip, journey; DROP FUNCTION record_trip""")
+
+
+@pytest.mark.xfail(strict=True, reason="the name of an audit table is not protected")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "ALTER TABLE trip_audit RENAME TO former_audit",
+        "DROP TABLE trip_audit",
+        "DROP TABLE trip_audit; CREATE TABLE trip_audit (id int PRIMARY KEY, author text DEFAULT 'b')",
+        "CREATE SCHEMA other; ALTER TABLE trip_audit SET SCHEMA other",
+        "CREATE SCHEMA other; CREATE TABLE other.trip_audit (id int PRIMARY KEY, author text DEFAULT 'b')",
+        "DROP TABLE fare_log; CREATE TABLE fare_log (id int PRIMARY KEY, author text)",
+    ],
+)
+def test_token_cannot_replace_an_audit_table(connect, create_audit_trail, sql):
+    create_audit_trail()
+    assert get_result(connect(), sql) == "42501"
+
+
+def test_token_can_replace_an_audit_table_that_no_trigger_uses(connect, create_audit_trail):
+    create_audit_trail()
+    connection = connect()
+    connection.execute("ALTER TABLE trip_audit ADD remark text; CREATE INDEX ON trip_audit (remark)")
+    connection.execute("ALTER TABLE trip ADD author member_name")
+    connection.execute("ALTER TABLE trip RENAME TO journey")
+    connection.execute("INSERT INTO journey VALUES (1)")
+    connection.execute("DROP TABLE journey")
+    connection.execute("ALTER TABLE trip_audit RENAME TO former_audit")
+    assert get_result(connection, "SELECT author FROM former_audit") == [("a",)]
+
+
+@pytest.mark.parametrize(
+    "audit_table",
+    [
+        "public.trip_audit",
+        pytest.param(
+            "trip_audit",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="pg_temp is searched first"),
+        ),
+    ],
+)
+def test_temporary_table_does_not_shadow_an_audit_table(connect, create_audit_trail, audit_table):
+    create_audit_trail(audit_table)
+    connection = connect()
+    connection.execute("CREATE TEMP TABLE trip_audit (id int)")
+    connection.execute("INSERT INTO trip VALUES (1)")
+    assert get_result(connect(), "TABLE trip_audit") == [(1, "a")]
+
+
 def test_role_can_replace_its_own_trigger_function(connect, create_role):
     connection = connect(**create_role("GRANT CREATE ON SCHEMA public TO {role}"))
     function = """CREATE OR REPLACE FUNCTION set_level() RETURNS trigger LANGUAGE plpgsql
