@@ -315,6 +315,41 @@ def test_member_that_joined_by_publication_is_evicted_at_all_nodes(start_allianc
     assert list_accepting_nodes() == []
 
 
+@pytest.mark.xfail(strict=True, reason="witnesses report only the evictions of their own files")
+def test_node_with_an_empty_disk_learns_an_eviction_while_the_evicting_partner_is_down(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"), deployed=True)
+    document = cluster.alliance.document
+    cluster.alliance.add_peer("c", create_item_schema())
+    cluster.provision_node("c")
+    install_files(cluster, "b")
+    document["groups"]["bc"] = document["groups"]["ab"] | {"members": ["b", "c"]}
+    publish(cluster)
+    del document["groups"]["bc"]
+    entry, key_file = document["peers"].pop("c"), cluster.get_private_directory("c") / "node.pem"
+    addresses = [node["address"] for node in (document["peers"]["a"], *document["witnesses"].values())]
+
+    def list_accepting_addresses():
+        return [address for address in addresses if accepts_key(cluster, address, key_file)]
+
+    wait_until(lambda: list_accepting_addresses() == addresses, 20)
+    install_files(cluster, "b")
+    wait_until(lambda: not list_accepting_addresses(), 20)
+    for name in "ba":
+        cluster.stop_node(name)
+    shutil.rmtree(data_directory := cluster.get_private_directory("a") / "data")
+
+    cluster.start_node("a")
+
+    wait_until((data_directory / "published-alliance.toml").exists)
+    assert cluster.reload_node("a") == "credentials_reloaded"
+    wait_until(lambda: not list_accepting_addresses(), 20)
+
+    document["peers"]["c"] = entry  # Forwarded reports must not outlast b's own.
+    cluster.write_configuration("b")
+    cluster.start_node("b")
+    wait_until(lambda: list_accepting_addresses() == addresses, 20)
+
+
 def test_publication_from_the_future_does_not_block_a_revocation(start_replicas, monkeypatch):
     cluster, [replica] = start_replicas(1)
     future_time = time.time_ns() + 10**17
