@@ -289,7 +289,6 @@ def create_audit_trail(connect):
         DROP TABLE IF EXISTS trip_audit, former_audit, trip, journey; DROP FUNCTION record_trip""")
 
 
-@pytest.mark.xfail(strict=True, reason="the name of an audit table is not protected")
 @pytest.mark.parametrize(
     "sql",
     [

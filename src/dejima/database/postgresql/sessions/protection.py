@@ -35,6 +35,10 @@ triggers AS (
     FROM pg_trigger AS item WHERE NOT tgisinternal AND tgparentid = 0 AND tgname !~ '^dejima_'),
 items (kind, table_oid, name, definition, text) AS (
     SELECT 'table', oid, relname, '', '' FROM relations
+    UNION ALL SELECT 'table_name', 0, relname,
+        array_agg(ROW(relations.oid, nspname, relname) ORDER BY relations.oid)::text, ''
+    FROM relations JOIN pg_namespace ON pg_namespace.oid = relnamespace
+    WHERE relkind IN ('r', 'p', 'v', 'f') GROUP BY relname
     UNION ALL SELECT 'access', oid, relname, ROW(relowner, relacl)::text, '' FROM relations
     UNION ALL SELECT 'access', oid, relname, option, '' FROM relations, unnest(
         ARRAY(SELECT split_part(item, '=', 1) FROM unnest(reloptions) AS item
@@ -92,8 +96,9 @@ def check_protections(
     `committed_rows` come from `DEFINITIONS_SQL` outside it, and `digest_rows` from `DIGEST_CALLS` in it.
     """
     remaining = {"0", *((value or b"").decode() for row in digest_rows for value in row)}
-    definitions = [each for each in map(_Definition._make, committed_rows) if each.table_oid in remaining]
-    protected = _list_protected_code(definitions) if is_token else set()
+    committed = list(map(_Definition._make, committed_rows))
+    definitions = [each for each in committed if each.table_oid in remaining]
+    protected = _list_protected_code(definitions, committed) if is_token else set()
     for definition in (each for each in definitions if each.digest not in remaining):
         if definition.kind == "access":
             raise build_unsupported_error(
@@ -106,9 +111,15 @@ def check_protections(
             )
 
 
-def _list_protected_code(definitions: Sequence[_Definition]) -> set[_Definition]:
-    """Return managed tables' triggers, whatever reads the origin, and the code that they or policies run."""
-    words = {each: set(re.findall(r"[\w$]+", each.text.lower())) for each in definitions}
+def _list_protected_code(
+    definitions: Sequence[_Definition], committed: Sequence[_Definition]
+) -> set[_Definition]:
+    """Return managed tables' triggers, whatever reads the origin, and the code that they or policies run.
+
+    That includes the names of the audit tables in the code of triggers and policies. `committed` has
+    `definitions` and those of the dropped tables.
+    """
+    words = {each: set(re.findall(r"[\w$]+", each.text.lower())) for each in committed}
     references: dict[str, set[str]] = {}
     for each in definitions:
         if each.kind == "code":
@@ -120,9 +131,18 @@ def _list_protected_code(definitions: Sequence[_Definition]) -> set[_Definition]
     guard_words = (words[each] for each in definitions if each.kind in ("trigger", "access"))
     guard_names = _add_references(frozenset[str]().union(*guard_words), references)
     audit_oids = {each.table_oid for each in readers}
+    reader_oids = {each.table_oid for each in committed if not words[each].isdisjoint(origin_names)}
+    audit_table_names = audit_names.union(
+        each.name.lower() for each in committed if each.kind == "table" and each.table_oid in reader_oids
+    ).intersection(word for name in guard_names for word in references.get(name, ()))
     return {
         *readers,
         *triggers,
+        *(
+            each
+            for each in definitions
+            if each.kind == "table_name" and each.name.lower() in audit_table_names
+        ),
         *(
             each
             for each in definitions
