@@ -1,3 +1,4 @@
+import pytest
 from msgspec import msgpack
 
 from dejima import certificates
@@ -6,6 +7,10 @@ from dejima.config.model import Alliance
 from dejima.config.publication import Publication
 from dejima.server.publications import PublicationStore
 from dejima.server.reloads import Reloader
+from tests.operations.test_reconfigure import INCREMENT, install_files
+from tests.support.alliances import create_item_alliance
+from tests.support.clusters import wait_until
+from tests.support.deployments import invoke_command
 
 
 def test_reload_that_a_publication_overtakes_reports_its_real_result(tmp_path):
@@ -30,3 +35,33 @@ def test_reload_that_a_publication_overtakes_reports_its_real_result(tmp_path):
     on_finished("")
 
     assert reports == [""]
+
+
+@pytest.mark.xfail(strict=True, reason="the rollback also undoes the first reload")
+def test_refused_reload_does_not_restore_a_token_that_a_stalled_reload_removed(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"), deployed=True)
+    directory, paused_witnesses = cluster.get_private_directory("a"), list(cluster.manifest.witnesses)[:2]
+    token = invoke_command("token", "create", cluster.directory / "a", "a")
+    install_files(cluster, "a")
+
+    def get_status_code():
+        headers = {"Authorization": f"Bearer {token}"}
+        return cluster.send_request("a", "GET", "/v1/status", headers).status_code
+
+    wait_until(lambda: get_status_code() == 200)
+    cluster.commit_when_available("a", INCREMENT)
+    for name in paused_witnesses:
+        cluster.pause_node(name)
+    assert cluster.submit_transaction("a", INCREMENT, timeout_ms=1000)["status"] == "pending"
+    (directory / "write_tokens").write_text(cluster.manifest.peers["a"].token)
+    install_files(cluster, "a")
+    wait_until(lambda: get_status_code() == 401)
+    (directory / "migration.sql").write_text("DROP TABLE absent")
+    install_files(cluster, "a")
+
+    for name in paused_witnesses:
+        cluster.resume_node(name)
+
+    wait_until(lambda: cluster.get_status("a")["refused_changes"])
+    cluster.commit_when_available("a", INCREMENT)
+    assert get_status_code() == 401
