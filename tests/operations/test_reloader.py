@@ -1,12 +1,14 @@
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from dejima import certificates
 from dejima.config.launch import WitnessLaunch
 from dejima.config.model import Alliance
-from dejima.config.publication import Publication
+from dejima.config.publication import Node, Publication
 from dejima.server.publications import PublicationStore
 from dejima.server.reloads import Reloader
+from tests.operations.test_publish import create_launch
 from tests.operations.test_reconfigure import INCREMENT, install_files
 from tests.support.alliances import create_item_alliance
 from tests.support.clusters import wait_until
@@ -37,7 +39,6 @@ def test_reload_that_a_publication_overtakes_reports_its_real_result(tmp_path):
     assert reports == [""]
 
 
-@pytest.mark.xfail(strict=True, reason="the rollback also undoes the first reload")
 def test_refused_reload_does_not_restore_a_token_that_a_stalled_reload_removed(start_alliance):
     cluster = start_alliance(create_item_alliance("ab"), deployed=True)
     directory, paused_witnesses = cluster.get_private_directory("a"), list(cluster.manifest.witnesses)[:2]
@@ -65,3 +66,42 @@ def test_refused_reload_does_not_restore_a_token_that_a_stalled_reload_removed(s
     wait_until(lambda: cluster.get_status("a")["refused_changes"])
     cluster.commit_when_available("a", INCREMENT)
     assert get_status_code() == 401
+
+
+@pytest.mark.parametrize("publishes_early", [False, True])
+@pytest.mark.parametrize(
+    ("generations", "expected_generation"),
+    [([4], 3), ([4, 4], 3), ([4, 5], 4), ([4, 5, 5], 4), ([4, 5, 6], 5)],
+)
+def test_refusal_restores_the_last_other_files_that_were_in_effect(
+    tmp_path, generations, expected_generation, publishes_early
+):
+    authority = certificates.create_authority("test")
+    launch = create_launch(tmp_path, authority)
+    reloader, requests = Reloader(launch, PublicationStore(tmp_path)), []
+
+    def stall_request(_, activate, on_finished):
+        if requests:
+            requests.pop()("newer files replaced these")
+        requests.append(on_finished)
+        activate()
+
+    def publish_peer(name, version):
+        content = msgpack.encode(Publication("test", version, {name: Node(f"{name}:1", 1, "main")}, ""))
+        reloader.adopt_publication(certificates.sign_document(authority, content))
+
+    reloader.install_launch = stall_request
+    reloader.load_initial_files(launch, lambda: None)
+    for generation in generations:
+        reloader.reload_files(
+            replace(launch, alliance=replace(launch.alliance, generations={"b": generation}))
+        )
+    if publishes_early:
+        publish_peer("c", 1)
+
+    requests.pop()("the migration is invalid")
+
+    assert reloader.get_accepted_launch().alliance.generations["b"] == expected_generation
+    publish_peer("d", 2)
+    requests.pop()("")
+    assert reloader.get_accepted_launch().alliance.generations["b"] == expected_generation

@@ -41,6 +41,10 @@ class Reloader:
         """Reports why `install_launch` would refuse the launch's migration, or ""."""
         self._active: Activation | None = None
         self._accepted: Activation | None = None
+        self._is_requesting = False
+        """`install_launch` is running. An earlier reload that it finishes was replaced, not refused."""
+        self._replaced_reloads: list[_Reload] = []
+        """Those that were in effect when newer files replaced their stalled installation."""
 
     @property
     def _launch(self) -> Launch:
@@ -76,6 +80,7 @@ class Reloader:
         activation = self._prepare_activation(launch)
         self._publications.record_reload(self._launch, launch)
         previous, self._latest = self._latest, _Reload(launch, activation, report)
+        self._is_requesting = True
         try:
             self.install_launch(
                 self._publications.merge_into(launch),
@@ -85,6 +90,8 @@ class Reloader:
         except DejimaError:
             self._latest = previous
             raise
+        finally:
+            self._is_requesting = False
 
     def check_files(self, launch: Launch, report: Callable[[str], None]) -> None:
         """Like `reload_files` without any effect. Rules are compiled only together with a new migration."""
@@ -132,11 +139,19 @@ class Reloader:
             self._latest = None
         if not cause:
             self._accepted, self._accepted_launch = reload.activation, reload.launch
+            self._replaced_reloads.clear()
             self.record_nodes()
             return logger.info("credentials_reloaded")
         logger.error("reload_failed", extra={"cause": cause.partition("\n")[0]})  # Later lines show rows.
+        if is_latest or not self._is_requesting:
+            self._replaced_reloads = [each for each in self._replaced_reloads if each.launch != reload.launch]
+        elif reload.activation is self._active:
+            self._replaced_reloads.append(reload)
         if not is_latest:
             return
+        if self._replaced_reloads:  # No command reports their failure, so their revocations must remain.
+            self._accepted_launch, self._accepted, _ = self._replaced_reloads[-1]
+            self._replaced_reloads.clear()
         if self._accepted is not None and self._active is not self._accepted:
             self._active = self._accepted
             self._accepted()
