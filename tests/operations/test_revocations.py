@@ -315,7 +315,6 @@ def test_member_that_joined_by_publication_is_evicted_at_all_nodes(start_allianc
     assert list_accepting_nodes() == []
 
 
-@pytest.mark.xfail(strict=True, reason="witnesses report only the evictions of their own files")
 def test_node_with_an_empty_disk_learns_an_eviction_while_the_evicting_partner_is_down(start_alliance):
     cluster = start_alliance(create_item_alliance("ab"), deployed=True)
     document = cluster.alliance.document

@@ -44,6 +44,10 @@ class _Adoption(Struct):
     def list_evicting_nodes(self, peer: str) -> set[str]:
         return {sender for sender, report in self.reports.items() if peer in report.evicted_nodes}
 
+    def is_evicted_by_partners(self, peer: str) -> bool:
+        partners = self.partners.get(peer, ())
+        return bool(partners) and self.list_evicting_nodes(peer).issuperset(partners)
+
     def collect_generations(self) -> dict[str, int]:
         return merge_generations(self.generations, _get_generations(self.nodes))
 
@@ -129,14 +133,21 @@ class PublicationStore:
         return replace(launch, alliance=replace(launch.alliance, generations=generations))
 
     def build_report(self, launch: Launch) -> EditReport:
-        """Return what the unmerged `launch` has changed."""
+        """Return what the unmerged `launch` has changed, and the evictions that this node forwards."""
         adoption = self._adoption
         edited_nodes = {
             name: node
             for name, node in describe_nodes(launch.alliance).items()
             if name in adoption.nodes and node != adoption.base.get(name)
         }
-        evicted_nodes = adoption.known_nodes.union(adoption.base).difference(launch.alliance.addresses)
+        # Only nodes outside a peer's groups forward its eviction, so that no cycle of reports sustains one.
+        forwarded_names = (
+            peer
+            for peer, partners in adoption.partners.items()
+            if launch.name not in partners and adoption.is_evicted_by_partners(peer)
+        )
+        names = adoption.known_nodes.union(adoption.base, forwarded_names)
+        evicted_nodes = names.difference(launch.alliance.addresses)
         return EditReport(evicted_nodes, adoption.version, edited_nodes)
 
     def _list_confirmed_edits(self, launch: Launch) -> set[str]:
@@ -153,9 +164,9 @@ class PublicationStore:
     def _is_evicted_elsewhere(self, peer: str, launch: Launch) -> bool:
         """Return whether all published partners of `peer`, or most of its witnesses, have evicted it."""
         adoption = self._adoption
-        senders, partners = adoption.list_evicting_nodes(peer), adoption.partners.get(peer)
-        if partners and senders.issuperset(partners):
+        if adoption.is_evicted_by_partners(peer):
             return True
+        senders = adoption.list_evicting_nodes(peer)
         witnesses = launch.alliance.witness_sets.get(adoption.nodes[peer].witness_set or "", ())
         return 2 * len(senders.intersection(witnesses)) > len(witnesses)
 

@@ -71,9 +71,12 @@ class Reloader:
     def record_nodes(self, names: Collection[str] = ()) -> None:
         """Remember that this node's own file has listed `names` and its current nodes."""
         self._publications.store_known_nodes([*names, *self._accepted_launch.alliance.addresses])
-        self.announce_report(self._publications.build_report(self._accepted_launch))
+        self._announce_edits()
         if names:
             self._run_hooks()
+
+    def _announce_edits(self) -> None:
+        self.announce_report(self._publications.build_report(self._accepted_launch))
 
     def reload_files(self, launch: Launch, report: Callable[[str], object] = lambda _: None) -> None:
         """Raise `DejimaError`, or call `report` with "" at the activation and with the cause at a refusal."""
@@ -105,6 +108,7 @@ class Reloader:
 
     def adopt_report(self, sender: str, report: EditReport) -> None:
         self._change_publications(partial(self._publications.store_report, sender, report))
+        self._announce_edits()  # A forwarded eviction can begin or end without a change of this node's list.
 
     def adopt_revocations(self, signed_publications: list[bytes]) -> None:
         self._change_publications(
