@@ -10,7 +10,8 @@ from dejima.server.publications import PublicationStore
 from dejima.server.reloads import Reloader
 from tests.operations.test_publish import create_launch
 from tests.operations.test_reconfigure import INCREMENT, install_files
-from tests.support.alliances import create_item_alliance
+from tests.operations.test_revocations import accepts_key
+from tests.support.alliances import create_item_alliance, create_item_schema
 from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
 
@@ -40,7 +41,10 @@ def test_reload_that_a_publication_overtakes_reports_its_real_result(tmp_path):
 
 
 def test_refused_reload_does_not_restore_a_token_that_a_stalled_reload_removed(start_alliance):
-    cluster = start_alliance(create_item_alliance("ab"), deployed=True)
+    alliance = create_item_alliance("ab")
+    alliance.add_peer("k", create_item_schema())
+    cluster = start_alliance(alliance, deployed=True)
+    peers = cluster.alliance.document["peers"]
     directory, paused_witnesses = cluster.get_private_directory("a"), list(cluster.manifest.witnesses)[:2]
     token = invoke_command("token", "create", cluster.directory / "a", "a")
     install_files(cluster, "a")
@@ -55,6 +59,7 @@ def test_refused_reload_does_not_restore_a_token_that_a_stalled_reload_removed(s
         cluster.pause_node(name)
     assert cluster.submit_transaction("a", INCREMENT, timeout_ms=1000)["status"] == "pending"
     (directory / "write_tokens").write_text(cluster.manifest.peers["a"].token)
+    peers["k"]["generation"] = 2
     install_files(cluster, "a")
     wait_until(lambda: get_status_code() == 401)
     (directory / "migration.sql").write_text("DROP TABLE absent")
@@ -66,6 +71,7 @@ def test_refused_reload_does_not_restore_a_token_that_a_stalled_reload_removed(s
     wait_until(lambda: cluster.get_status("a")["refused_changes"])
     cluster.commit_when_available("a", INCREMENT)
     assert get_status_code() == 401
+    assert not accepts_key(cluster, peers["a"]["address"], cluster.get_private_directory("k") / "node.pem")
 
 
 @pytest.mark.parametrize("publishes_early", [False, True])
