@@ -1,6 +1,7 @@
 """A restored PostgreSQL server holds a prepared transaction whose commit is in a gap of the log."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -146,3 +147,43 @@ def test_start_with_a_complete_log_rolls_back_an_unlogged_transaction(start_alli
 
     cluster.commit_when_available("b", UPDATE_ITEM)
     assert cluster.query_database("a", f"{PREPARED_QUERY} WHERE database = current_database()") == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="with an undecided vote, the rollback precedes the log's check"
+)
+def test_old_log_with_an_undecided_vote_keeps_a_prepared_transaction(servers, start_alliance, tmp_path):  # noqa: F811
+    restored, source, url = servers
+    cluster = start_alliance(create_note_alliance("ab", database=url, mirror="none", exempt_tables=["note"]))
+    directory = Path(cluster.manifest.nodes["a"].data_directory, "log")
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url) as connection:
+        connection.execute("CREATE TABLE label (name text PRIMARY KEY)")
+    restored.copy_from(source)
+    for witness in cluster.manifest.witnesses:
+        cluster.pause_node(witness)
+    with ThreadPoolExecutor() as executor:
+        write = executor.submit(cluster.commit_transaction, "b", UPDATE_ITEM)
+        wait_until(lambda: cluster.get_status("a")["undecided_attempts"])
+        cluster.commit_transaction("a", "INSERT INTO label VALUES ('first')")  # Also syncs the vote.
+        cluster.pause_node("a")
+        old_directory = shutil.copytree(directory, tmp_path / "old_log")
+        cluster.resume_node("a")
+        with psycopg.connect(cluster.manifest.peers["a"].sql_url) as connection:
+            connection.execute("INSERT INTO label VALUES ('second')")
+            connection.execute(INSERT_NOTE)
+            [(xid,)] = connection.execute("SELECT txid_current()").fetchall()
+        for witness in cluster.manifest.witnesses:
+            cluster.resume_node(witness)
+        write.result()
+    cluster.commit_when_available("a", "UPDATE item SET value = value + 2")  # The witnesses record it.
+    cluster.stop_node("a")
+    source.stop()
+    restored.recover_before_commit(source, xid)
+    [prepared_row] = restored.query_rows(PREPARED_QUERY)
+    shutil.rmtree(directory)
+    shutil.move(old_directory, directory)
+
+    cluster.start_node("a", wait=False)
+    wait_until(lambda: "fenced" in str(cluster.read_log("a")), 30)
+
+    assert restored.query_rows(PREPARED_QUERY) == [prepared_row]

@@ -318,3 +318,12 @@ def test_cyclic_sequence_generates_free_keys_after_the_wraparound(start_alliance
     cluster.commit_transaction("b", "INSERT INTO note VALUES (10, 0)")  # It advances the sequence of note.
 
     assert generate_key(cluster) == 4
+
+
+def test_first_draw_without_the_select_privilege_passes_incoming_keys(start_alliance):
+    cluster = start_alliance(create_alliance("REVOKE SELECT ON SEQUENCE item_id_seq FROM CURRENT_USER"))
+    cluster.commit_transaction("b", "INSERT INTO item (id) VALUES (300)")
+
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
+        assert get_result(connection, "SELECT has_sequence_privilege('item_id_seq', 'SELECT')") == [(False,)]
+        assert insert_drawn_keys(connection, connection.execute(DRAW_KEYS.format(350))) == 350

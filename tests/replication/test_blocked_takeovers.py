@@ -24,6 +24,21 @@ from tests.support.replicas import (
 STANDBY_BACKEND_QUERY = (
     "SELECT pid FROM pg_stat_activity WHERE state = 'idle' AND query ~ '^.WITH namespaces'"
 )
+SUSPENDING_MODULE = """
+import os, pathlib, signal
+from dejima.database.postgresql import database
+
+def read_schema(connection, config, original=database._read_schema):
+    pid_file = pathlib.Path(__file__).with_name("backend_pid")
+    if pid_file.exists() and not pid_file.read_text():
+        [(pid,)] = connection.fetch_rows("SELECT pg_backend_pid()")
+        os.kill(pid, signal.SIGSTOP)
+        pid_file.write_text(str(pid))
+    return original(connection, config)
+
+database._read_schema = read_schema
+"""
+"""Suspends the backend of the first compilation after the test has created the empty file `backend_pid`."""
 
 
 @pytest.fixture
@@ -43,6 +58,24 @@ def test_standby_takes_over_although_its_backend_hangs(cluster):
         cluster.kill_node(primary)
 
         cluster.commit_when_available(find_primary(cluster, [standby]), INCREMENT.format(1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the queries of a compilation have no timeout")
+def test_standby_takes_over_although_its_compilation_hangs(request, tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(SUSPENDING_MODULE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    cluster = request.getfixturevalue("cluster")
+    primary = wait_until_in_sync(cluster, REPLICAS[:2])
+    [standby] = set(REPLICAS[:2]) - {primary}
+    (pid_file := tmp_path / "backend_pid").touch()
+    with cluster.connect_database("a") as connection:
+        connection.execute("CREATE VIEW constant AS SELECT 1")  # The standby compiles its rules again.
+
+    with ExitStack() as cleanup:
+        cleanup.callback(psutil.Process(int(wait_until(pid_file.read_text))).resume)
+        cluster.kill_node(primary)
+
+        wait_until(lambda: cluster.send_request(standby, "GET", "/health").is_success, 15)
 
 
 def test_primary_takes_the_writer_lock_back(cluster):
