@@ -9,4 +9,8 @@ machine, 8 clients sent 4,000 writes to four rows through HTTP and the SQL port,
 
 **Fix.** None beyond those commits.
 
+**Cost.** With those commits, a write that the peer's own session blocks waits longer before it is refused, and blocked trials query
+`pg_locks` at most every 50 ms. A trial that changes the kind of connection can wait for its predecessor's rollback. This is from reading
+the change, and unmeasured.
+
 **Test.** `tests/sessions/test_contended_writes.py`, `tests/sessions/test_server_locks.py`

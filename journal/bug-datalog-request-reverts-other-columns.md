@@ -11,7 +11,8 @@ source rows, including the other share's column.
 **Fix.** It also tries a state that reverts only the view's columns. A constraint that reads another column may further see an inserted
 row, with NULL in the view's columns outside its key. Any other constraint still sees no such row, so a ban on insertions holds.
 
-**Limit.** From reading: the source must declare a unique key, and for an inserted row, get must not read the other column.
+**Open.** The source must declare a unique key, and for an inserted row, get must not read the other column. Otherwise the valid request
+gets `rule_rejected`, on both databases. `tests/database/test_known_datalog_refusals.py` has both as expected failures.
 
 **Cost.** Up to four more evaluations per set of reverted sources, only for requests that were rejected before. Unmeasured.
 

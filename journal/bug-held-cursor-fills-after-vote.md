@@ -16,7 +16,8 @@ back. Only removing the timeout would let a slow query hold up the member, and w
 **Cost.** The server stores the rows twice during `COMMIT`. Such a cursor ignores `NO SCROLL`, is no target for `WHERE CURRENT OF`,
 and shows the changed text in `pg_cursors` and in error positions. A `DECLARE` that is a whole, read-only transaction is unchanged.
 
-**Open.** A cursor that a function declares still fills after the vote. A backend that is lost after the vote takes its session's
-effects with it; PostgreSQL cannot prepare a transaction that has them.
+**Open.** A cursor that a function declares still fills after the vote. A backend that is lost after the vote takes its session's effects
+with it; PostgreSQL cannot prepare a transaction that has them. The transaction is then not all-or-nothing.
+`tests/sessions/test_known_session_losses.py` has the function's cursor as an expected failure.
 
 **Tests.** `tests/sessions/test_held_cursors.py`. Three tests that used a held cursor to delay or fail a commit now declare it in a function.

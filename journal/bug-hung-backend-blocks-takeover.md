@@ -11,6 +11,8 @@ ends such a wait only if another server has replaced this one.
 
 **Cost.** A standby whose schema check takes longer compiles its rules again, at the latest when it takes over. This is unmeasured.
 
-**Limit.** A single backend that begins to hang during a compilation still blocks the takeover.
+**Open.** A single backend that begins to hang during a compilation still blocks the takeover, because those queries have no timeout.
+`test_standby_takes_over_although_its_compilation_hangs` is an expected failure. It passes if the backend resumes after the primary's
+death.
 
 **Test.** `test_standby_takes_over_although_its_backend_hangs`

@@ -14,4 +14,7 @@ it cannot move the rows, and the narrower view no longer shifts them after anoth
 Cycles of [`DISTINCT` views](bug-key-update-in-cycle-of-distinct-views.md) and [filtered views](bug-key-shift-with-late-unfiltered-view.md)
 had other causes.
 
+**Cost.** A late input also repeats the changes and markers of a shift that its group knows, so it is larger. This is from reading the
+change, and unmeasured.
+
 **Test.** `tests/protocol/test_key_shifts.py::test_shift_commits_in_a_cycle_with_a_narrower_view`

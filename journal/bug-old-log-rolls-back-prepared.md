@@ -12,8 +12,9 @@ database's position, rolled the transaction back, and was then fenced. The compl
 **Cost.** An aborted transaction keeps its locks until then. A start that also changes the managed tables is refused until the peer has
 run with its previous files, as for an undecided transaction. The time is unmeasured.
 
-**Limit.** From reading: the rollback stays immediate if the log has a commit to replay or an undecided vote. That apply precedes
-readiness, and would wait forever for an aborted transaction's locks
-(`test_restart_rolls_back_an_aborted_transaction_before_it_replays`).
+**Open.** The rollback stays immediate if the log has an undecided vote or, from reading, a commit to replay. That apply precedes
+readiness, and would wait forever for an aborted transaction's locks (`test_restart_rolls_back_an_aborted_transaction_before_it_replays`).
+So the peer does not resolve the transaction as the alliance decided. `test_old_log_with_an_undecided_vote_keeps_a_prepared_transaction`
+is an expected failure.
 
 **Test.** `test_start_with_an_old_log_keeps_a_prepared_transaction`

@@ -13,6 +13,8 @@ message. Accepting unequal values was rejected, because the latest one may never
 
 **Cost.** One message to an absent witness every 2 s, and one with each other request. The time is unmeasured.
 
-**Limit.** The witness stays outdated if the primary stops before it is reachable again, and no ordinary election follows.
+**Open.** The witness stays outdated if the primary stops before it is reachable again, and no ordinary election follows. New transactions
+must commit after a witness restarts while another is down, but in the simulator a write does not commit 60 s later.
+`test_replicas_agree_if_all_restart_together_with_a_witness` has this as an expected failure, and passes without the partition.
 
 **Tests.** `test_replicas_agree_although_a_running_witness_missed_the_last_change`, and its counterpart with a restarted witness

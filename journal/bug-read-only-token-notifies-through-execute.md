@@ -10,4 +10,8 @@
 SQL.
 Any other computed identifier leads to all views.
 
+**Cost.** In a transaction that also changes its session, a read-only token can get 25006 for a function with dynamic SQL that never
+notifies: if it computes a function's name, or only mentions one that notifies, or computes any identifier while some view can notify. The
+peer scans each such function once more when it reads the definitions. This is from reading the change, and unmeasured.
+
 **Test.** `tests/sessions/test_rights.py::test_read_only_token_cannot_notify_through_a_command_string`

@@ -11,4 +11,7 @@ resynchronization, the new row had the private columns and child rows of row 1. 
 
 **Fix.** The entries are now an ordered history by commit, which includes the deletions of large transactions.
 
+**Cost.** The stored entries grow with the commits that update or delete shared keys, instead of with the distinct keys, until they
+expire. A resynchronization follows its rows through each entry that its database lacks. This is from reading the change, and unmeasured.
+
 **Tests.** `tests/protocol/test_copy_key_updates.py`

@@ -13,7 +13,8 @@ A temporary partition turns the bound into a condition. The stored format is unc
 
 **Alternative.** An image of the whole DEFAULT partition would make each removal cost its size, and stop all writes above the size limit.
 
-**Limit.** After the replay of a `DETACH`, the detached, unmanaged table also has a copy of those rows.
+**Open.** After the replay of a `DETACH`, the detached, unmanaged table also has a copy of those rows, so one change is applied twice.
+`tests/operations/test_known_partition_copies.py` is an expected failure.
 
 **Cost.** Writes wait while the peer searches the DEFAULT partition for those rows. Speed was not measured.
 

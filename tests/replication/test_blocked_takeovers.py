@@ -75,7 +75,7 @@ def test_standby_takes_over_although_its_compilation_hangs(request, tmp_path, mo
         cleanup.callback(psutil.Process(int(wait_until(pid_file.read_text))).resume)
         cluster.kill_node(primary)
 
-        wait_until(lambda: cluster.send_request(standby, "GET", "/health").is_success, 15)
+        assert find_primary(cluster, [standby], timeout_seconds=15) == standby
 
 
 def test_primary_takes_the_writer_lock_back(cluster):

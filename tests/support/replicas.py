@@ -29,12 +29,12 @@ def open_client(cluster, peer="a"):
     return Client(urls, entry.token, timeout_seconds=TIMEOUT_SECONDS)
 
 
-def find_primary(cluster, replicas=REPLICAS):
+def find_primary(cluster, replicas=REPLICAS, timeout_seconds=TIMEOUT_SECONDS):
     def is_healthy(name):
         with suppress(httpx.TransportError):
             return cluster.send_request(name, "GET", "/health").is_success
 
-    return wait_until(lambda: next(filter(is_healthy, replicas), None))
+    return wait_until(lambda: next(filter(is_healthy, replicas), None), timeout_seconds)
 
 
 def wait_until_in_sync(cluster, replicas=REPLICAS):
