@@ -160,7 +160,9 @@ class StepRunner:
             predicted = [(step.prediction.group, self._evaluate_update(step.prediction))]
             self._apply_incoming(predicted, start, requests, markers, is_origin)
         if step.incoming and step.expected:
-            _check_prediction(step.expected, expected_changes, self._compute_changes(start))
+            own_changes = self._compute_changes(start)
+            _check_prediction(step.expected, expected_changes, own_changes)
+            _check_returned_rows(step.expected, step.incoming, own_changes)
         rounds = None
         if has_amendment(step.incoming) or (self._amending_views and self._may_amend(step)):
             rounds = self._amendments.run_putbacks(step, start, requests)
@@ -447,6 +449,20 @@ def _check_prediction(update: RowUpdate, expected: list[RowChange], changes: Vie
     actual = [change for view in changes if view.group == update.group for change in changes[view]]
     if actual != expected:
         raise _build_misprediction_error(update)
+
+
+def _check_returned_rows(update: RowUpdate, incoming: _Incoming, changes: ViewChanges) -> None:
+    """Refuse input that differs from a row of `changes`, unless the delegate has amended that row.
+
+    Its sender may know only the columns of `update`, so its putback would undo the write's other changes.
+    """
+    rows = {(view.group, *change[:2]): change[3] for view in changes for change in changes[view]}
+    amended_group = update.group if has_amendment(incoming) else None
+    for group, group_changes in incoming:
+        if group != amended_group and any(
+            rows.get((group, *change[:2]), change[3]) != change[3] for change in group_changes
+        ):
+            raise _build_misprediction_error(update)
 
 
 def _build_misprediction_error(update: RowUpdate) -> StepError:
