@@ -9,7 +9,7 @@ Found by reading the manual and the journal. The files `tests/*/test_known_*.py`
 | An incoming update terminates a direct reader with a row lock | A test in the trial would still miss a lock that the reader takes between the vote and the apply. It would also have to lock the row, and so contend with the peer's own applies, which cached rows exist to avoid. |
 | Every member learns a write's origin | `dejima_origin()` and `reject` rules depend on that name. |
 | A direct read of an old database lacks writes | No process of the peer runs between the restore and the read. A power loss alone no longer causes this: the simulated peer syncs its database before the reply. |
-| A split row gets `non_convergent` | The search is bounded ([hints.md](hints.md)). A row constraint now [keeps its code](bug-split-row-hides-constraint.md). About 50 random layouts had no valid write that was rejected. |
+| A split row gets `non_convergent` | The search is bounded ([hints.md](hints.md)). A row constraint now [keeps its code](bug-split-row-hides-constraint.md). An independent tester (a model), core, found a triangle that rejects an update of two columns, as 683fc72 does: two members each receive one column and share both. No order of whole rows works there, so a fix would have to merge deltas by column, which was not tried. It has an expected failure in `tests/protocol/test_delegated_columns.py`. |
 
 **Review.** An independent reviewer (a model) checked the arguments, and agrees for two amenders, the row lock, the origin and the
 direct read.
