@@ -71,7 +71,6 @@ def test_merge_or_key_reuse_commits(sql, expected):
     assert run_transaction(sql) == (Status.COMMITTED, expected)
 
 
-@pytest.mark.xfail(strict=True, reason="the check reads only the origin's foreign keys")
 @pytest.mark.parametrize("foreign_key", ["REFERENCES driver ON UPDATE CASCADE", ""])
 def test_child_remains_if_only_the_receiver_has_a_delete_action(foreign_key):
     origin_schema = SCHEMA.replace("REFERENCES driver ON UPDATE CASCADE ON DELETE {}", foreign_key)
@@ -82,7 +81,6 @@ def test_child_remains_if_only_the_receiver_has_a_delete_action(foreign_key):
     assert outcome in [(Status.COMMITTED, [(10, 2, "first"), (20, 2, "second")]), REJECTION]
 
 
-@pytest.mark.xfail(strict=True, reason="the check reads only the origin's foreign keys")
 @pytest.mark.parametrize(
     ("sql", "expected"),
     [

@@ -1,6 +1,7 @@
 """Deletes or moves a requested row even if its parent's ON UPDATE CASCADE changes its key first."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable, Iterator
+from itertools import product
 
 from dejima.changes import Row, RowChange
 from dejima.database.backend import Backend, Operation
@@ -12,7 +13,10 @@ from dejima.database.putbacks import build_mismatch_error, run_putbacks
 from dejima.database.refusals import StepError
 from dejima.database.reuse_markers import map_marked_keys
 from dejima.database.shares import SharedView
+from dejima.rules.putbacks.form import Change
 from dejima.rules.rows import build_getter
+
+_Columns = tuple[str, ...]
 
 
 def run_cascading_putbacks(
@@ -96,45 +100,106 @@ def check_returned_moves(markers: Markers, changes: ViewChanges, operations: lis
 
 
 def check_retained_children(
-    backend: Backend, client_operations: list[Operation], putback_operations: list[Operation]
+    backend: Backend,
+    views: Collection[SharedView],
+    client_operations: list[Operation],
+    putback_operations: list[Operation],
 ) -> None:
     """Raise `StepError` if the origin's putbacks run a foreign key's action on a child that its client kept.
 
     A child that leaves a deleted or moved parent for the next row with that key has no net change.
-    So a receiver runs the action on it, and returns the result as a side effect.
+    So a receiver runs its own action on it, and returns the result as a side effect.
     """
-    for table in {name for name, old, _ in putback_operations if old} & backend.catalog.tables.keys():
-        definition, columns = backend.catalog.tables[table], backend.layouts[table].columns
-        for key in definition.foreign_keys:
-            parent = key.parent_table
-            parent_rows = [(old, new) for name, old, new in client_operations if name == parent and old]
-            if not parent_rows:
-                continue
-            get_key = build_getter(backend.layouts[parent].columns, key.parent_columns)
-            vacated_keys = {
-                get_key(old)
-                for old, new in parent_rows
-                if (key.on_update if new else key.on_delete) not in ("NO ACTION", "RESTRICT")
-                and not (new and get_key(new) == get_key(old))
-            }
-            if not vacated_keys:
-                continue
-            get_reference = build_getter(columns, key.columns + definition.primary_key)
-            removed, restored = set[Row](), set[Row]()
-            for index, (name, old, new) in enumerate(client_operations + putback_operations):
-                if name != table:
-                    continue
-                before, after = old and get_reference(old), new and get_reference(new)
-                if before == after:
-                    continue
-                if index < len(client_operations):
-                    if before:
-                        removed.add(before)
-                    if after and after in removed and after[: len(key.columns)] in vacated_keys:
-                        restored.add(after)
-                elif before in restored:
+    tables = backend.catalog.tables
+    if not (child_tables := {name for name, old, _ in putback_operations if old} & tables.keys()):
+        return
+    for parent in sorted({name for name, old, _ in client_operations if old} & tables.keys()):
+        if not (reuses := _list_key_reuses(backend, views, parent, client_operations)):
+            continue
+        for table in sorted(child_tables):
+            references = [
+                (key.columns, key.parent_columns)
+                for key in tables[table].foreign_keys
+                if key.parent_table == parent
+            ]
+            writes = [each for each in client_operations if each[0] == table]
+            child_columns = backend.layouts[table].columns
+            if not references and table != parent:  # A receiver may have a foreign key on any column.
+                key_columns = {name for key in _list_keys(backend, views, parent) for name in key}
+                references = [((column,), (name,)) for column, name in product(child_columns, key_columns)]
+                writes = [each for each in writes if all(each)]  # A reinsertion would match in every column.
+            for (columns, parent_columns), key in product(references, _list_keys(backend, views, table)):
+                get_key = build_getter(backend.layouts[parent].columns, parent_columns)
+                get_child = build_getter(child_columns, tuple(dict.fromkeys(columns + key)))
+                retained = _find_retained_children(
+                    _iterate_changed_values(writes, table, get_child),
+                    [(get_key(old), get_key(new)) for old, new in reuses],
+                    len(columns),
+                )
+                returned = _iterate_changed_values(putback_operations, table, get_child)
+                if retained and any(before in retained for before, _ in returned):
                     message = (
                         f"vacating a key of {parent} would delete or change a retained row of {table} at "
                         "another member. Reuse that key in a separate transaction"
                     )
                     raise StepError(PUTBACK_MISMATCH, message)
+
+
+def _list_keys(backend: Backend, views: Collection[SharedView], table: str) -> set[_Columns]:
+    """Return the primary key of `table`, and the columns that identify its rows in each of `views`."""
+    keys = {
+        tuple(sorted(column for name, column in view.plan.identifying_columns if name == table))
+        for view in views
+    }
+    return (keys | {backend.catalog.tables[table].primary_key}) - {()}
+
+
+def _list_key_reuses(
+    backend: Backend, views: Collection[SharedView], table: str, operations: list[Operation]
+) -> list[tuple[Row, Row]]:
+    """Pair the first row of `table` that vacates a key with each row that takes that key later."""
+    foreign_keys = (key for each in backend.catalog.tables.values() for key in each.foreign_keys)
+    referenced_keys = {key.parent_columns for key in foreign_keys if key.parent_table == table}
+    columns, reuses = backend.layouts[table].columns, []
+    # SQLite accepts a foreign key that references a missing column.
+    for key in filter(set(columns).issuperset, _list_keys(backend, views, table) | referenced_keys):
+        get_key = build_getter(columns, key)
+        first_rows: dict[Row, Row] = {}
+        for name, old, new in operations:
+            if name != table or (old and new and get_key(old) == get_key(new)):
+                continue
+            if old:
+                first_rows.setdefault(get_key(old), old)
+            if new and get_key(new) in first_rows:
+                reuses.append((first_rows[get_key(new)], new))
+    return reuses
+
+
+def _iterate_changed_values(
+    operations: list[Operation], table: str, get_values: Callable[[Row], Row]
+) -> Iterator[Change]:
+    for name, old, new in operations:
+        if name == table and (before := old and get_values(old)) != (after := new and get_values(new)):
+            yield before, after
+
+
+def _find_retained_children(
+    changes: Iterable[Change], reuses: list[tuple[Row, Row]], reference_length: int
+) -> set[Row]:
+    """Return the children that `changes` move from the first to the second reference of one of `reuses`.
+
+    A child is its reference, followed by the rest of its key.
+    """
+    predecessors: dict[Row, set[Row]] = {}
+    for old_reference, new_reference in reuses:
+        predecessors.setdefault(new_reference, set()).add(old_reference)
+    removed, retained = set[Row](), set[Row]()
+    for before, after in changes:
+        if before:
+            removed.add(before)
+        if after and any(
+            reference + after[reference_length:] in removed
+            for reference in predecessors.get(after[:reference_length], ())
+        ):
+            retained.add(after)
+    return retained

@@ -180,7 +180,9 @@ class StepRunner:
             result.putback_locks = {}
             putback_operations = operations[len(result.client_operations) :]
             executor.add_operation_locks(putback_operations, result.putback_locks, is_complete=False)
-            check_retained_children(backend, result.client_operations, putback_operations)
+            check_retained_children(
+                backend, self.views.values(), result.client_operations, putback_operations
+            )
         if step.is_partial:
             return result
         backend.check_deferred_constraints(operations)
