@@ -160,3 +160,31 @@ def test_group_resumes_after_its_required_comparison_has_timed_out(start_allianc
     cluster.start_node("b")
 
     cluster.commit_when_available("b", INCREMENT)
+
+
+@pytest.mark.xfail(strict=True, reason="the stop stamp has no SQL views and no column numbers")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "CREATE OR REPLACE VIEW inner_item AS SELECT id, value FROM item WHERE id <> 7",
+        "ALTER TABLE item RENAME value TO old_value; ALTER TABLE item RENAME other TO value;"
+        "ALTER TABLE item RENAME old_value TO other",
+    ],
+    ids=["replaced_view", "exchanged_columns"],
+)
+def test_offline_change_of_what_a_share_reads_stops_the_group(start_alliance, sql):
+    alliance = create_item_alliance("ab")
+    alliance.peers["b"]["database"] = "postgresql"
+    alliance.schemas["b"] = """CREATE TABLE item (id int PRIMARY KEY, value bigint, other bigint);
+        INSERT INTO item SELECT id, 0, (id = 7)::int FROM generate_series(1, 10) AS id;
+        CREATE VIEW inner_item AS SELECT id, value FROM item; CREATE VIEW outer_item AS TABLE inner_item"""
+    if "VIEW" in sql:
+        alliance.get_share("b", "ab")["view"] = "SELECT id, value FROM outer_item"
+    cluster = start_alliance(alliance)
+    cluster.stop_node("b")
+    with cluster.connect_database("b") as connection:
+        connection.execute(sql)
+
+    cluster.start_node("b", wait=False)
+
+    wait_until_stopped(cluster, "b")

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from dejima.errors import DejimaError
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.storage import list_storage_parts
@@ -237,3 +238,109 @@ def test_writes_continue_after_the_removal_of_a_bound_with_a_renamed_enum_label(
     cluster.commit_when_available("a", "INSERT INTO trip VALUES ('north', 0)")
 
     assert cluster.query_database("a", QUERY) == [("other_trip", "north", 0)]
+
+
+def run_migration(cluster, sql, client="file"):
+    if client == "sql":
+        with psycopg.connect(cluster.manifest.peers["a"].sql_url) as port:
+            port.execute(sql)
+    else:
+        (cluster.directory / "peers/a/migration.sql").write_text(sql)
+        result = run_command("reconfigure", cluster.directory)
+        assert result.returncode == 0, result
+
+
+@pytest.mark.xfail(strict=True, reason="a direct rename of a partition is not logged")
+@pytest.mark.parametrize(
+    ("last_rename", "migration"),
+    [
+        ("", "DROP TABLE trip_1"),
+        ("", "ALTER TABLE trip ADD tip int; UPDATE trip SET fare = 7 WHERE id > 20"),
+        ("ALTER TABLE trip_0 RENAME TO trip_2", "DROP TABLE trip_1"),
+        ("CREATE SCHEMA recent; ALTER TABLE trip_1 SET SCHEMA recent", "DROP TABLE recent.trip_1"),
+    ],
+    ids=["drop", "update", "exchange", "schema"],
+)
+def test_restore_repeats_direct_renames_before_a_migration(start_member, last_rename, migration):
+    cluster, check_restore = start_member()
+    with cluster.connect_database("a") as direct:
+        direct.execute(
+            f"ALTER TABLE trip_1 RENAME TO trip_0; ALTER TABLE trip_2 RENAME TO trip_1; {last_rename}"
+        )
+    run_migration(cluster, migration)
+    cluster.commit_when_available("a", INCREMENT)
+    check_restore()
+
+    position = cluster.get_status("a")["position"]
+    cluster.commit_when_available("a", INCREMENT)
+    assert cluster.get_status("a")["position"] == position + 1
+
+
+@pytest.mark.xfail(strict=True, reason="a direct rename of a partition is not logged")
+def test_restore_stops_while_another_table_has_the_new_name_of_a_partition(start_member):
+    cluster, check_restore = start_member()
+    with cluster.connect_database("a") as direct:
+        direct.execute("DROP TABLE staging; ALTER TABLE trip_1 RENAME TO staging")
+    cluster.commit_transaction("a", INCREMENT)
+    expected_rows = cluster.query_database("a", QUERY)
+
+    with pytest.raises(DejimaError, match=r"rename or drop public\.staging"):
+        check_restore()
+    with cluster.connect_database("a") as direct:
+        direct.execute("DROP TABLE staging")
+    cluster.start_node("a")
+
+    assert cluster.query_database("a", QUERY) == expected_rows
+
+
+@pytest.mark.xfail(strict=True, reason="a detached partition counts as managed")
+@pytest.mark.parametrize("managed_tables", [["trip"], "all"], ids=["listed", "all"])
+@pytest.mark.parametrize("client", ["file", "sql"])
+def test_restore_has_the_direct_writes_of_a_partition_that_a_migration_attached_again(
+    start_member, client, managed_tables
+):
+    cluster, check_restore = start_member(managed_tables=managed_tables)
+    with cluster.connect_database("a") as direct:
+        direct.execute("ALTER TABLE trip DETACH PARTITION trip_1")
+        cluster.commit_transaction("a", INCREMENT)
+        direct.execute("UPDATE trip_1 SET id = 12")
+    run_migration(cluster, "ALTER TABLE trip ATTACH PARTITION trip_1 FOR VALUES FROM (10) TO (20)", client)
+    cluster.commit_when_available("a", "INSERT INTO trip VALUES (13, 0)")
+    check_restore()
+
+
+@pytest.mark.parametrize("managed_tables", [["trip"], "all"], ids=["listed", "all"])
+@pytest.mark.parametrize("client", ["file", "sql"])
+def test_migration_writes_and_drops_directly_detached_partitions(start_member, client, managed_tables):
+    cluster, check_restore = start_member(managed_tables=managed_tables)
+    with cluster.connect_database("a") as direct:
+        direct.execute("ALTER TABLE trip DETACH PARTITION trip_1; ALTER TABLE trip DETACH PARTITION trip_2")
+    cluster.commit_transaction("a", INCREMENT)
+    run_migration(
+        cluster, "ALTER TABLE trip ADD tip int; UPDATE trip_1 SET fare = 7; DROP TABLE trip_2", client
+    )
+    cluster.commit_when_available("a", INCREMENT)
+    check_restore()
+
+    assert cluster.query_database("a", "SELECT id, fare, to_regclass('trip_2') FROM trip_1") == [
+        (11, 7, None)
+    ]
+
+
+@pytest.mark.xfail(strict=True, reason="the image of a partition has no triggers")
+def test_restore_creates_the_trigger_of_a_new_partition(start_member):
+    cluster, check_restore = start_member(f"""{SCHEMA} CREATE FUNCTION raise_fare() RETURNS trigger
+        LANGUAGE plpgsql AS 'BEGIN NEW.fare = NEW.fare + 1; RETURN NEW; END';
+        CREATE TRIGGER inherited BEFORE INSERT ON trip FOR EACH ROW EXECUTE FUNCTION raise_fare();""")
+    cluster.stop_node("a")
+    with cluster.connect_database("a") as direct:
+        direct.execute("""CREATE TABLE trip_4 PARTITION OF trip FOR VALUES FROM (40) TO (50);
+            CREATE TRIGGER own BEFORE INSERT ON trip_4 FOR EACH ROW EXECUTE FUNCTION raise_fare();
+            CREATE TRIGGER disabled BEFORE INSERT ON trip_4 FOR EACH ROW EXECUTE FUNCTION raise_fare();
+            ALTER TABLE trip_4 DISABLE TRIGGER disabled""")
+    cluster.start_node("a")
+    cluster.commit_when_available("a", "INSERT INTO trip VALUES (41, 0)")
+    check_restore()
+    cluster.commit_when_available("a", "INSERT INTO trip VALUES (42, 0)")
+
+    assert cluster.query_rows("a", "SELECT fare FROM trip WHERE id IN (41, 42)") == [(2,), (2,)]
