@@ -250,7 +250,6 @@ def run_migration(cluster, sql, client="file"):
         assert result.returncode == 0, result
 
 
-@pytest.mark.xfail(strict=True, reason="a direct rename of a partition is not logged")
 @pytest.mark.parametrize(
     ("last_rename", "migration"),
     [
@@ -276,7 +275,6 @@ def test_restore_repeats_direct_renames_before_a_migration(start_member, last_re
     assert cluster.get_status("a")["position"] == position + 1
 
 
-@pytest.mark.xfail(strict=True, reason="a direct rename of a partition is not logged")
 def test_restore_stops_while_another_table_has_the_new_name_of_a_partition(start_member):
     cluster, check_restore = start_member()
     with cluster.connect_database("a") as direct:

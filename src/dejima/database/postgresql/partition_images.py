@@ -86,7 +86,7 @@ def create_commit(url: str, tables: Mapping[str, StoredTable]) -> Commit | None:
             logged = layouts.read_logged_layout(session)
             layout = layouts.read_layout(session, logged.list_root_oids())
             constraint_changes = list(_list_constraint_changes(session, layout, logged))
-            if layout.list_versions() == logged.list_versions() and not constraint_changes:
+            if layout.list_named_versions() == logged.list_named_versions() and not constraint_changes:
                 return None
             additions = _describe_additions(session, layout, logged)
             scans = [
@@ -205,12 +205,7 @@ class _LayoutEditor:
         for removal in changes.removals:
             if removal.key in self._nodes:
                 self._remove_partition(removal)
-        while any(  # One rename may free the name for another.
-            self._rename_table(self._nodes[key], node)
-            for key, node in self._expected_nodes.items()
-            if key in self._nodes
-        ):
-            pass
+        self._rename_partitions()
         for addition in changes.additions:
             self._run_statement(f"DELETE FROM {addition.key[0]} WHERE {addition.condition}")
             table = self._nodes.get(addition.key, self._expected_nodes[addition.key]).sql_name
@@ -256,6 +251,26 @@ class _LayoutEditor:
             self._run_statement(f"DROP TABLE {node.sql_name}")
         else:
             self._rename_table(node, detached)
+
+    def _rename_partitions(self) -> None:
+        """Use temporary names, because partitions may have exchanged their names."""
+        renames = [
+            (key, self._nodes[key], expected)
+            for key, expected in self._expected_nodes.items()
+            if key in self._nodes and self._nodes[key].sql_name != expected.sql_name
+        ]
+        available_oids = {None, *(node.oid for _, node, _ in renames)}
+        for _, node, expected in renames:
+            cause = f"the log continues with a rename of partition {node.sql_name} to {expected.sql_name}"
+            if self._find_table(expected) not in available_oids:
+                raise LogGapError(f"{cause}, and that name is in use; rename or drop {expected.sql_name}")
+            if not self._session.execute(_OWNED_TABLE_SQL, (node.oid,)).rowcount:
+                raise LogGapError(f"{cause}; repeat that change as the table's owner")
+        for _, node, _ in renames:
+            self._rename_table(node, replace(node, name_sql=f"dejima_renamed_{node.oid}"))
+        for key, _, expected in renames:
+            self._rename_table(self._nodes[key], replace(self._nodes[key], schema_sql=expected.schema_sql))
+            self._rename_table(self._nodes[key], expected)
 
     def _rename_table(self, node: Node, expected: Node) -> bool:
         """Return whether the expected name was another one, and free."""

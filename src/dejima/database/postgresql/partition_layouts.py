@@ -1,6 +1,6 @@
 """The partitions of the managed tables, and which of them the log accounts for.
 
-Other connections may attach, detach and drop partitions. That changes rows without firing a guard.
+Other connections may attach, detach, drop and rename partitions. That happens without firing a guard.
 """
 
 import re
@@ -35,7 +35,9 @@ _NODES_SQL = f"""{_TREE_SQL.format("%s")}
 SELECT root, oid, version, path, relnamespace::regnamespace::text, quote_ident(relname),
     ARRAY(SELECT ARRAY[id::text, drop_sql] FROM ({_CONSTRAINTS_SQL}) AS own ORDER BY id)
 FROM tree JOIN pg_class USING (oid) ORDER BY root, path"""
-_VERSIONS_SQL = f"{_TREE_SQL.format('$1')} SELECT root::bigint, version FROM tree"
+_NAMED_VERSIONS_SQL = f"""{_TREE_SQL.format("$1")}
+SELECT root::bigint, version, concat(relnamespace::regnamespace, '.', quote_ident(relname))
+FROM tree JOIN pg_class USING (oid) WHERE oid <> root"""
 _CONSTRAINT_IDS_SQL = f"""{_TREE_SQL.format("$1")}
 SELECT tree.oid::bigint, id FROM tree, LATERAL ({_CONSTRAINTS_SQL}) AS own"""
 _CATALOG_ID_SQL = f"""SELECT concat(objid, ':', xmin) FROM pg_depend
@@ -84,6 +86,10 @@ class Layout(Struct, frozen=True, array_like=True):
     def list_versions(self) -> set[tuple[int, str]]:
         return {(node.root_oid, node.version) for node in self.nodes}
 
+    def list_named_versions(self) -> set[tuple[int, str, str]]:
+        """Omit the roots. A logged migration identifies a partition by its name."""
+        return {(node.root_oid, node.version, node.sql_name) for node in self.nodes if node.path}
+
     def list_constraint_ids(self) -> set[tuple[int, int]]:
         return {(node.oid, constraint_id) for node in self.nodes for constraint_id, _ in node.constraints}
 
@@ -114,7 +120,7 @@ def has_unlogged_changes(connection: Connection) -> bool:
     for (encoded,) in connection.fetch_rows(METADATA_SQL.format(LOGGED_LAYOUT)):
         logged = msgpack.decode(encoded, type=Layout)
         root_oids = "{" + ",".join(map(str, logged.list_root_oids())) + "}"
-        if set(connection.fetch_rows(_VERSIONS_SQL, root_oids)) != logged.list_versions():
+        if set(connection.fetch_rows(_NAMED_VERSIONS_SQL, root_oids)) != logged.list_named_versions():
             return True
         if constraint_ids := logged.list_constraint_ids():
             return not constraint_ids.issubset(connection.fetch_rows(_CONSTRAINT_IDS_SQL, root_oids))
@@ -156,7 +162,9 @@ def _translate_layout(layout: Layout, current: Layout) -> Layout:
     """Match the nodes of another database by key. A partition that `current` lacks counts as dropped."""
     nodes = current.index_nodes()
     translated = (
-        nodes.get(key) or replace(node, root_oid=nodes[key[:1]].oid, oid=0, version="dropped")
+        replace(nodes[key], schema_sql=node.schema_sql, name_sql=node.name_sql)
+        if key in nodes
+        else replace(node, root_oid=nodes[key[:1]].oid, oid=0, version="dropped")
         for key, node in layout.index_nodes().items()
         if key[:1] in nodes
     )
