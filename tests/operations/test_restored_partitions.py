@@ -291,7 +291,6 @@ def test_restore_stops_while_another_table_has_the_new_name_of_a_partition(start
     assert cluster.query_database("a", QUERY) == expected_rows
 
 
-@pytest.mark.xfail(strict=True, reason="a detached partition counts as managed")
 @pytest.mark.parametrize("managed_tables", [["trip"], "all"], ids=["listed", "all"])
 @pytest.mark.parametrize("client", ["file", "sql"])
 def test_restore_has_the_direct_writes_of_a_partition_that_a_migration_attached_again(
@@ -342,3 +341,13 @@ def test_restore_creates_the_trigger_of_a_new_partition(start_member):
     cluster.commit_when_available("a", "INSERT INTO trip VALUES (42, 0)")
 
     assert cluster.query_rows("a", "SELECT fare FROM trip WHERE id IN (41, 42)") == [(2,), (2,)]
+
+
+def test_restore_has_the_rows_that_a_migration_copied_from_a_detached_partition(start_member):
+    cluster, check_restore = start_member()
+    with cluster.connect_database("a") as direct:
+        direct.execute("ALTER TABLE trip DETACH PARTITION trip_1")
+        direct.execute("INSERT INTO trip_1 SELECT generate_series(1000000, 1020000), 1000000")
+    run_migration(cluster, "INSERT INTO trip SELECT id, fare FROM trip_1")
+    cluster.commit_when_available("a", "INSERT INTO trip VALUES (22, 0)")
+    check_restore()

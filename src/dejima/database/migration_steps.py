@@ -79,6 +79,8 @@ class Recording:
     old_names: dict[int, str] = field(default_factory=dict)
     """Of the tables that existed before the migration."""
     old_managed_ids: set[int] = field(default_factory=set)
+    detached_ids: set[int] = field(default_factory=set)
+    """The former partitions among `old_managed_ids`. The log lacks the direct writes of their rows."""
     final_ids: set[int] = field(default_factory=set)
     """The permanent tables that exist after it."""
     final_managed_ids: set[int] = field(default_factory=set)
@@ -166,7 +168,8 @@ class Recording:
             else:
                 other_ids = set((changed_ids | step.read_ids) - logged_ids)
                 self._check_other_tables(step, other_ids, varying_ids & self.final_ids)
-                is_repeatable = step.is_repeatable and not other_ids
+                detached_source_ids = (step.read_ids & self.detached_ids) - step.rows.keys()
+                is_repeatable = step.is_repeatable and not (other_ids or detached_source_ids)
                 max_length = MAX_REPEATABLE_ROWS_LENGTH if is_repeatable else MAX_ROWS_LENGTH - total_length
                 rows = _join_rows(step, max_length)
                 if rows is None and not is_repeatable:

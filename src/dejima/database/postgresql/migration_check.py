@@ -133,7 +133,8 @@ def _record_run(
         source_oids = source_oids | recorder.recording.source_ids
         return _record_run(url, alliance, config, source_oids, has_deadlocked=has_deadlocked)
     changed_oids = set(map(roots.get, recorder.recording.list_changed_ids() | redefined_oids))
-    adopted_oids = set(map(roots.get, recorder.recording.list_adopted_ids()))
+    reattached_oids = {oid for oid in recorder.recording.detached_ids if roots.get(oid, oid) != oid}
+    adopted_oids = set(map(roots.get, recorder.recording.list_adopted_ids() | reattached_oids))
     return RecordedMigration(
         logged_sql,
         schema.catalog,

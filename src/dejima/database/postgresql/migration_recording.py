@@ -57,6 +57,9 @@ SELECT oid, oid::regclass::text AS sql_name, relname::text, relkind::text,
         UNION ALL SELECT ctid FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal ORDER BY 1))
 FROM pg_class AS c WHERE oid >= 16384 AND relkind IN ('f', 'm', 'p', 'r', 'v') AND relname <> '{OWN_SCHEMA}'
     AND relnamespace <> '{OWN_SCHEMA}'::regnamespace AND NOT pg_is_other_temp_schema(relnamespace)"""
+_DETACHED_TABLES_SQL = f"""SELECT tgrelid FROM pg_trigger WHERE {recording.IS_GUARD}
+GROUP BY tgrelid HAVING bool_and(tgtype & 1 = 0)"""
+"""A detached partition loses its row triggers, and keeps its statement triggers."""
 _DEFAULTS_SQL = """SELECT attname::text, pg_get_expr(adbin, adrelid)
 FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
 WHERE adrelid = ANY (%s::oid[]) AND attgenerated = '' AND pg_get_expr(adbin, adrelid) !~ '^nextval'"""
@@ -100,6 +103,7 @@ class Recorder:
             self._effects.take_setting_changes(suspended_values)
             relations = self._read_relations()
             self._take_statements(sets_sequences=False)
+            self.recording.detached_ids = {oid for (oid,) in session.execute(_DETACHED_TABLES_SQL)}
         self.recording.old_names = {oid: each.name for oid, each in relations.items()}
         self.recording.old_managed_ids = {oid for oid, each in relations.items() if each.is_guarded}
 
