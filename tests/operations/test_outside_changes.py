@@ -162,7 +162,6 @@ def test_group_resumes_after_its_required_comparison_has_timed_out(start_allianc
     cluster.commit_when_available("b", INCREMENT)
 
 
-@pytest.mark.xfail(strict=True, reason="the stop stamp has no SQL views and no column numbers")
 @pytest.mark.parametrize(
     "sql",
     [

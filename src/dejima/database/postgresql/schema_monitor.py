@@ -13,6 +13,7 @@ from psycopg import pq
 
 from dejima.changes import Row
 from dejima.database.postgresql.connection import Connection, build_call, build_settings_call
+from dejima.database.postgresql.definitions import VIEW_PREFIX
 from dejima.database.postgresql.lock_timeouts import execute_with_lock_timeout
 from dejima.database.postgresql.partition_layouts import has_unlogged_changes
 from dejima.database.postgresql.queries import OWN_SCHEMA
@@ -38,7 +39,7 @@ SELECT root::bigint, kind, md5(string_agg(DISTINCT item, ',')) FROM (
     FROM tree JOIN pg_class USING (oid)
     WHERE oid = root OR NOT relispartition OR relkind = 'f' OR relpersistence <> 'p'
     UNION ALL SELECT root, 'a column',
-        concat(attname, ROW(atttypid, atttypmod, attnotnull, attcollation, attgenerated, attidentity))
+        concat(attname, ROW(attnum, atttypid, atttypmod, attnotnull, attcollation, attgenerated, attidentity))
     FROM tree JOIN pg_attribute ON attrelid = oid AND attnum > 0 WHERE oid = root
     UNION ALL SELECT root, 'an enum label', concat(pg_enum.oid, enumlabel)
     FROM tree JOIN pg_attribute ON attrelid = tree.oid
@@ -127,6 +128,9 @@ class SchemaMonitor:
         self._unguarded_oids = {each.root for each in schema.guarded_relations if not each.is_owned}
         """Only an owner's triggers can refuse a write under session_replication_role = replica."""
         self._start_time = time.monotonic()
+        views = (schema.definitions.get(VIEW_PREFIX + name, []) for name in sorted(schema.shared_names))
+        self._view_checksum = zlib.crc32("".join(sql for each in views for sql in each).encode())
+        """Of the SQL views that shares read."""
         label_oids = _format_array(oid for (oid,) in connection.fetch_rows("SELECT oid FROM pg_enum"))
         parameters = _format_array(self._tables), label_oids, json.encode(function_names).decode()
         # Without parameters, the server plans it once. That takes several times as long as an execution.
@@ -151,7 +155,8 @@ class SchemaMonitor:
         oids = {oid for oid, table in self._tables.items() if table.name in self.shared_tables}
         definitions = sorted(row for row in self._definitions if row[1] and row[0] in (0, *oids))
         unguarded_seconds = time.monotonic() - self._start_time if oids & self._unguarded_oids else 0.0
-        return f"{zlib.crc32(json.encode(definitions))} {unguarded_seconds // _UNGUARDED_INTERVAL_SECONDS}"
+        checksum = zlib.crc32(json.encode(definitions), self._view_checksum)
+        return f"{checksum} {unguarded_seconds // _UNGUARDED_INTERVAL_SECONDS}"
 
     def needs_server_write(self, table: str) -> bool:
         """Return whether a trial must write its rows of `table` at the server to know that they apply."""
