@@ -15,7 +15,6 @@ EXCHANGE = """ALTER TYPE zone RENAME VALUE 'east' TO 'other'; ALTER TYPE zone RE
 ALTER TYPE zone RENAME VALUE 'other' TO 'west'"""
 INSERT = "INSERT INTO ride (id) VALUES (2)"
 QUERY = "SELECT ride::text FROM ride ORDER BY id"
-LABELS_XFAIL = pytest.mark.xfail(strict=True, reason="the log has no enum labels")
 
 
 @pytest.fixture
@@ -28,8 +27,8 @@ def cluster(start_alliance):
 @pytest.mark.parametrize(
     "sql",
     [
-        pytest.param(RENAME, id="renamed_label", marks=LABELS_XFAIL),
-        pytest.param(EXCHANGE, id="exchanged_labels", marks=LABELS_XFAIL),
+        pytest.param(RENAME, id="renamed_label"),
+        pytest.param(EXCHANGE, id="exchanged_labels"),
         pytest.param(
             "ALTER TABLE ride DROP remark; ALTER TABLE ride ADD remark text",
             id="replaced_column",

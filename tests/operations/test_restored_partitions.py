@@ -324,7 +324,6 @@ def test_migration_writes_and_drops_directly_detached_partitions(start_member, c
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="the image of a partition has no triggers")
 def test_restore_creates_the_trigger_of_a_new_partition(start_member):
     cluster, check_restore = start_member(f"""{SCHEMA} CREATE FUNCTION raise_fare() RETURNS trigger
         LANGUAGE plpgsql AS 'BEGIN NEW.fare = NEW.fare + 1; RETURN NEW; END';

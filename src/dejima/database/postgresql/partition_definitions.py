@@ -1,4 +1,4 @@
-"""The indexes and constraints that a partition does not inherit from its parent."""
+"""The indexes, constraints and enabled triggers that a partition does not inherit from its parent."""
 
 from typing import Literal
 
@@ -15,6 +15,8 @@ UNION ALL SELECT CASE contype WHEN 'c' THEN 'check' WHEN 'f' THEN 'foreign key' 
     quote_ident(conname), pg_get_constraintdef(oid), false
 FROM pg_constraint WHERE conrelid = %(oid)s AND contype IN ('c', 'f', 'p', 'u', 'x')
     AND conparentid = 0 AND coninhcount = 0
+UNION ALL SELECT 'trigger', quote_ident(tgname), pg_get_triggerdef(oid), false FROM pg_trigger
+WHERE tgrelid = %(oid)s AND NOT tgisinternal AND tgparentid = 0 AND tgenabled = 'O' AND tgname !~ '^dejima_'
 UNION ALL SELECT 'index', quote_ident(relname),
     substr(definition, strpos(definition, prefix) + length(prefix)), indisunique
 FROM pg_index JOIN pg_class ON oid = indexrelid, pg_get_indexdef(indexrelid) AS definition,
@@ -26,6 +28,8 @@ UNION SELECT quote_ident(relname) FROM pg_index JOIN pg_class ON oid = indexreli
 WHERE indrelid = to_regclass(%(table)s)"""
 _REQUIRED_COLUMN_SQL = """SELECT FROM pg_attribute
 WHERE attrelid = to_regclass(%s) AND quote_ident(attname) = %s AND attnotnull"""
+_TRIGGER_SQL = "SELECT FROM pg_trigger WHERE tgrelid = to_regclass(%s) AND quote_ident(tgname) = %s"
+_EXISTENCE_QUERIES = {"column": _REQUIRED_COLUMN_SQL, "trigger": _TRIGGER_SQL}
 _USED_NAME_SQL = """SELECT FROM pg_class
 WHERE oid = to_regclass(%s) AND to_regclass(concat(relnamespace::regnamespace, '.', %s::text)) > 0"""
 
@@ -33,7 +37,7 @@ WHERE oid = to_regclass(%s) AND to_regclass(concat(relnamespace::regnamespace, '
 class Definition(Struct, array_like=True):
     """A stored format. The kind "column" is NOT NULL, and "key" is a constraint with an index."""
 
-    kind: Literal["column", "check", "foreign key", "key", "index"]
+    kind: Literal["column", "check", "foreign key", "key", "index", "trigger"]
     name_sql: str
     body_sql: str
     is_unique_index: bool
@@ -52,8 +56,8 @@ def list_missing_definitions(session: Session, table: str, definitions: list[Def
         each
         for each in definitions
         if not (
-            session.execute(_REQUIRED_COLUMN_SQL, (table, each.name_sql)).rowcount
-            if each.kind == "column"
+            session.execute(_EXISTENCE_QUERIES[each.kind], (table, each.name_sql)).rowcount
+            if each.kind in _EXISTENCE_QUERIES
             else each.name_sql in names
         )
     ]
@@ -62,6 +66,8 @@ def list_missing_definitions(session: Session, table: str, definitions: list[Def
 def build_statement(session: Session, table: str, definition: Definition) -> str:
     """Return SQL that adds `definition` to `table`. The server names an index whose name is in use."""
     kind, name, body = definition.kind, definition.name_sql, definition.body_sql
+    if kind == "trigger":
+        return body
     if kind == "column":
         return f"ALTER TABLE {table} ALTER {name} SET NOT NULL"
     if kind in ("key", "index") and session.execute(_USED_NAME_SQL, (table, name)).rowcount:

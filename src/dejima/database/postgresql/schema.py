@@ -20,6 +20,7 @@ from dejima.database.postgresql.definitions import (
     list_instructions,
     read_definitions,
 )
+from dejima.database.postgresql.enum_labels import list_missing_label_renames, read_labels
 from dejima.database.postgresql.functions import AccessGraph
 from dejima.database.postgresql.origin import KEY_LENGTH, read_origin_readers
 from dejima.database.postgresql.table_identities import list_missing_renames, read_identities
@@ -105,6 +106,7 @@ class MemberSchema:
         keys = partition_names | names
         self.definitions = read_definitions(session, keys)
         self._identities = read_identities(session, {oid: each.name for oid, each in roots.items()})
+        self._enum_labels = read_labels(session, roots)
         self._root_sql_names = {keys[each.oid]: roots[each.root].sql_name for each in self.guarded_relations}
         deferrable = ", ".join(row.sql_name for oid in roots for row in constraints[oid] if row.condeferrable)
         self.deferred_sql = f"SET CONSTRAINTS {deferrable} IMMEDIATE" if deferrable else ""
@@ -137,6 +139,7 @@ class MemberSchema:
         omitted = set(self._names.values()).difference(logged_tables)
         omitted.update(VIEW_PREFIX + name for name in self._views.keys() - self.shared_names)
         definitions = {key: statements for key, statements in self.definitions.items() if key not in omitted}
+        definitions |= self._enum_labels
         return definitions | self._identities  # A renamed table is not logged until its image is.
 
     def list_missing_changes(self, connection: Connection, old: Definitions, new: Definitions) -> list[str]:
@@ -147,7 +150,8 @@ class MemberSchema:
                 return list_variants(session, self._root_sql_names.get(name), sql)
 
         renames = list(list_missing_renames(self._identities, old, new))
-        # Before the renames, the other instructions would compare different tables.
+        renames += list_missing_label_renames(self._enum_labels, old, new)
+        # Before the renames, the other instructions would compare different tables or labels.
         return renames or list(list_instructions(self.definitions, old, new, fetch_variants))
 
     def _find_view_relations(self, view_queries: list[str]) -> set[str]:
