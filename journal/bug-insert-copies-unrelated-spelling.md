@@ -11,20 +11,14 @@ case of a row with another key, so a join omitted the new row.
 
 **Cost.** One query per inserted row and stored spelling, if the column spells the value differently. Not measured.
 
-**UPDATE and INSERT ... SELECT.** These had no known column, and still took the column's only spelling, so as not to
-[duplicate a key](bug-insert-spells-key-twice.md). For a UUID, the peer now also reads constant defaults, the `SELECT` list, `SET` and the
-equalities of `WHERE`. A key that differs is canonical, and one that matches takes the row's spelling. If an unknown column decides, the
-write fails with 0A000. The exception is a spelling that is also the only one in all single-column keys: in a database that is all upper
-case, a canonical child would miss its parent.
+**Open.** An `UPDATE` or an `INSERT ... SELECT` has no known column, and still takes the column's only spelling. Otherwise it could
+[duplicate a key](bug-insert-spells-key-twice.md), which is worse. The test's `SELECT` case is an expected failure.
 
-The new tests also showed that `UPDATE ... FROM` looked up no spelling if another table had a column with the target's name. The
-inference now resolves that name to the updated table.
+A time has the same limit (`test_update_ignores_the_time_spelling_of_another_key`).
 
-That costs the refusal, and one lookup per single-column UUID key for each such parameter, after one scan of that key per process.
-Not measured. In an upper-case database without a parent row, a new key is now canonical, as with `INSERT ... VALUES`.
+**Failed attempt.** 59f58a18 also read key values from defaults, `SELECT`, `SET` and `WHERE`, and made a differing key canonical. An independent
+tester (a model), clients, found that an ORM's `UPDATE` with an unchanged UUID then changed its case, and that two such updates committed a
+duplicate key. That is worse, so it was reverted, together with its resolution of an ambiguous target column in `UPDATE ... FROM`.
 
-**Open.** A time still takes the column's only spelling. Equal times in different keys are ordinary, so the refusal would fail
-`test_new_key_may_have_the_time_of_other_rows` (from reading; not tried).
-`test_update_ignores_the_time_spelling_of_another_key` is an expected failure.
-
-**Test.** `tests/api/test_value_meaning.py::test_insert_ignores_the_uuid_spelling_of_another_key` and the tests after it
+**Tests.** `test_insert_ignores_the_uuid_spelling_of_another_key` and `test_update_with_an_unchanged_uuid_keeps_its_spelling` in
+`tests/api/test_value_meaning.py`

@@ -569,7 +569,16 @@ def test_cast_does_not_round_other_uses_of_a_parameter(connection, value):
 
 
 @pytest.mark.parametrize("url", ["a"], indirect=True)
-@pytest.mark.parametrize("source", ["VALUES (%s, 'new')", "SELECT %s, 'new'"])
+@pytest.mark.parametrize(
+    "source",
+    [
+        "VALUES (%s, 'new')",
+        pytest.param(
+            "SELECT %s, 'new'",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no key value is known"),
+        ),
+    ],
+)
 def test_insert_ignores_the_uuid_spelling_of_another_key(connection, source):
     connection.execute(f"DELETE FROM tag; INSERT INTO tag VALUES (1, '{str(KEY).upper()}', 'old')")
     connection.execute(f"INSERT INTO driver VALUES ('{KEY}', 0)")
@@ -580,73 +589,6 @@ def test_insert_ignores_the_uuid_spelling_of_another_key(connection, source):
     assert connection.execute(sql).fetchall() == [("new",)]
 
 
-def insert_tags(connection, parent_text):
-    connection.execute(f"""DELETE FROM tag; INSERT INTO driver VALUES ('{parent_text}', 0);
-        INSERT INTO tag VALUES (1, '{str(KEY).upper()}', 'old'), (1, '{OTHER_KEY}', 'new')""")
-
-
-JOINED_TAGS_SQL = "SELECT * FROM tag JOIN driver ON id = driver_id WHERE (tenant, name) <> (1, 'old')"
-KNOWN_KEY_WRITES = [
-    "UPDATE tag SET driver_id = %s WHERE tenant = 1 AND (tag.name = 'new')",
-    "UPDATE tag SET driver_id = %s WHERE name = 'new'",
-    "UPDATE tag AS own SET name = 'other', driver_id = %s WHERE own.name = 'old'",
-    "INSERT INTO tag SELECT 2 AS tenant, %s, name FROM tag WHERE name = 'old'",
-]
-UNKNOWN_KEY_WRITES = [
-    "UPDATE tag SET driver_id = %s WHERE name <> 'old'",
-    "UPDATE tag SET driver_id = %s WHERE name = 'new' OR tenant = 2",
-    "UPDATE tag SET driver_id = %s FROM tag AS other WHERE other.name = 'new' AND tag.name < 'old'",
-    "INSERT INTO tag SELECT tenant + 1, %s, name FROM tag WHERE name = 'old'",
-]
-
-
-@pytest.mark.parametrize("sql", KNOWN_KEY_WRITES)
-def test_uuid_of_a_new_composite_key_joins_a_canonical_parent(connection, sql):
-    insert_tags(connection, KEY)
-    connection.execute(sql, [KEY])
-    assert connection.execute(JOINED_TAGS_SQL).rowcount == 1
-
-
-@pytest.mark.parametrize("sql", KNOWN_KEY_WRITES + UNKNOWN_KEY_WRITES)
-def test_uuid_of_a_new_composite_key_joins_an_upper_case_parent(connection, sql):
-    insert_tags(connection, str(KEY).upper())
-    connection.execute(sql, [KEY])
-    assert connection.execute(JOINED_TAGS_SQL).rowcount == 1
-
-
-@pytest.mark.parametrize("url", ["a"], indirect=True)
-@pytest.mark.parametrize("sql", UNKNOWN_KEY_WRITES)
-def test_uuid_with_two_possible_spellings_in_an_unknown_key_is_refused(connection, sql):
-    insert_tags(connection, KEY)
-    with pytest.raises(psycopg.NotSupportedError, match="rest of its unique key is unknown"):
-        connection.execute(sql, [KEY])
-    connection.execute(sql.replace("%s", "%s::text"), [KEY])
-    assert connection.execute(JOINED_TAGS_SQL).rowcount == 1
-
-
-@pytest.mark.parametrize("begin_sql", ["SELECT 1", "BEGIN"])
-@pytest.mark.parametrize(
-    "sql",
-    [
-        "UPDATE tag SET driver_id = %s, name = 'old' WHERE tenant = 1 AND name = 'new'",
-        "INSERT INTO tag (driver_id, name) SELECT %s, 'old'",
-    ],
-)
-def test_write_does_not_duplicate_a_composite_uuid_key(connection, sql, begin_sql):
-    connection.execute(begin_sql)
-    insert_tags(connection, KEY)
-    with pytest.raises(psycopg.errors.UniqueViolation):
-        connection.execute(sql, [KEY])
-
-
-def test_update_ignores_the_uncommitted_spelling_of_another_key(connection):
-    insert_tags(connection, KEY)
-    with connection.transaction():
-        for name in ("old", "new"):
-            connection.execute("UPDATE tag SET driver_id = %s WHERE tenant = 1 AND name = %s", [KEY, name])
-    assert connection.execute(JOINED_TAGS_SQL).rowcount == 1
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a time takes its column's only spelling")
 @pytest.mark.parametrize("url", ["a"], indirect=True)
 def test_update_ignores_the_time_spelling_of_another_key(connection):
@@ -654,3 +596,10 @@ def test_update_ignores_the_time_spelling_of_another_key(connection):
     connection.execute("INSERT INTO entry (id, starts_at) VALUES (2, %s)", [time(9, 30)])
     connection.execute("UPDATE slot SET starts_at = %s WHERE count = 1", [time(9, 30)])
     assert connection.execute("SELECT * FROM slot JOIN entry USING (starts_at) WHERE room = 2").rowcount == 1
+
+
+def test_update_with_an_unchanged_uuid_keeps_its_spelling(connection):
+    text = str(KEY).upper()
+    connection.execute(f"DELETE FROM tag; INSERT INTO tag VALUES (1, '{text}', 'old'), (2, '{text}', 'old')")
+    connection.execute("UPDATE tag SET driver_id = %s, name = 'new' WHERE tenant = 1", [KEY])
+    assert connection.execute("SELECT count(DISTINCT driver_id) FROM tag").fetchall() == [(1,)]

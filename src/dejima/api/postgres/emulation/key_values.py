@@ -1,4 +1,4 @@
-"""Finds the keys that a column is part of or references, and the values that a write gives them."""
+"""Finds the keys that a column is part of or references, and the values that an INSERT gives them."""
 
 from contextlib import suppress
 from functools import lru_cache
@@ -43,66 +43,13 @@ def list_inserted_rows(statement: Statement, parameter_name: str, table: Table) 
     columns, rows = _parse_inserted_rows(statement.sql)
     columns = columns or [each.name for each in table.columns if not each.is_generated]
     return [
-        _get_known_values(statement, dict(zip(columns, row, strict=False)))
+        {
+            column: statement.parameters.get(node.name) if isinstance(node, exp.Placeholder) else node.to_py()
+            for column, node in zip(columns, row, strict=False)
+            if isinstance(node, exp.Placeholder | exp.Boolean) or node.is_string or node.is_int
+        }
         for row in rows.get(parameter_name, [[]])
     ]
-
-
-def list_written_rows(statement: Statement, parameter_name: str, table: Table) -> list[dict[str, Any]]:
-    """Like `list_inserted_rows`, with constant defaults, and also for INSERT ... SELECT and UPDATE."""
-    tree = _parse_statement(statement.sql)
-    if isinstance(tree, exp.Update):
-        return [_get_known_values(statement, _find_updated_row(tree))]
-    if not isinstance(tree, exp.Insert):
-        return [{}]
-    columns = _list_insert_columns(tree) or [each.name for each in table.columns if not each.is_generated]
-    defaults = {
-        each.name: query.expressions[0]
-        for each in table.columns
-        if each.default_sql and (query := _parse_statement(f"SELECT {each.default_sql}"))
-    }
-    rows = _parse_inserted_rows(statement.sql)[1].get(parameter_name, [])
-    if isinstance(select := tree.expression, exp.Select) and not select.is_star:
-        rows = [[each.unalias() for each in select.expressions]]
-    nodes = (defaults | dict(zip(columns, row, strict=False)) for row in rows)
-    return [_get_known_values(statement, each) for each in nodes] or [{}]
-
-
-def _find_updated_row(update: exp.Update) -> dict[str, exp.Expr]:
-    """Return the expression that SET assigns to each column, or that WHERE requires it to equal."""
-    if not all(isinstance(each.this, exp.Column) for each in update.expressions):
-        return {}
-    terms = []
-    if (where := update.args.get("where")) and not any(
-        isinstance(each, exp.From) for each in update.iter_expressions()
-    ):
-        condition = where.this.unnest()
-        terms = list(condition.flatten()) if isinstance(condition, exp.And) else [condition]
-    return {
-        fold_name(each.this.name): each.expression
-        for each in (*terms, *update.expressions)
-        if isinstance(each, exp.EQ) and isinstance(each.this, exp.Column)
-    }
-
-
-def _get_known_values(statement: Statement, nodes: dict[str, exp.Expr]) -> dict[str, Any]:
-    return {
-        column: statement.parameters.get(node.name) if isinstance(node, exp.Placeholder) else node.to_py()
-        for column, node in nodes.items()
-        if isinstance(node, exp.Placeholder | exp.Boolean) or node.is_string or node.is_int
-    }
-
-
-def _list_insert_columns(insert: exp.Insert) -> list[str]:
-    alias = insert.this.args.get("alias")
-    return [fold_name(each.name) for each in (alias.columns if alias else insert.this.expressions)]
-
-
-@lru_cache(64)
-def _parse_statement(sql: str) -> exp.Expr | None:
-    with suppress(StatementError, RecursionError):
-        return parse_sql(sql, "sqlite")
-    return None
 
 
 @lru_cache(16)
@@ -111,9 +58,11 @@ def _parse_inserted_rows(sql: str) -> tuple[list[str], dict[str, list[list[exp.E
     with suppress(StatementError, RecursionError):
         tree = parse_sql(sql, "sqlite")
         if isinstance(tree, exp.Insert) and isinstance(tree.expression, exp.Values):
+            alias = tree.this.args.get("alias")
+            columns = alias.columns if alias else tree.this.expressions
             rows: dict[str, list[list[exp.Expr]]] = {}
             for row in tree.expression.expressions:
                 for placeholder in row.find_all(exp.Placeholder):
                     rows.setdefault(placeholder.name, []).append(row.expressions)
-            return _list_insert_columns(tree), rows
+            return [fold_name(each.name) for each in columns], rows
     return [], {}

@@ -12,7 +12,7 @@ from itertools import chain, pairwise
 from typing import TYPE_CHECKING, Any, cast
 
 from dejima.api.postgres.emulation.inference import describe_statement
-from dejima.api.postgres.emulation.key_values import Key, list_inserted_rows, list_keys, list_written_rows
+from dejima.api.postgres.emulation.key_values import Key, list_inserted_rows, list_keys
 from dejima.config.model import ColumnType
 from dejima.database.interface import Reader
 from dejima.database.refusals import StepError
@@ -182,9 +182,7 @@ class SpellingResolver:
                             if self._has_row(key, each, row, is_partial=True)
                         }
                         if len(candidates) == 1:  # With that spelling, the index detects a duplicate.
-                            [text] = candidates
-                            if type_name == "time" or self._needs_uuid_spelling(statement, name, key, text):
-                                resolved[name] = text
+                            resolved[name] = min(candidates)
                             continue
                     spellings = {each for each in spellings for row in rows if self._has_row(key, each, row)}
                     spellings = spellings & {texts[name]} or spellings
@@ -194,29 +192,6 @@ class SpellingResolver:
         if len(set(resolved.values())) > len(set(map(get_canonical_text, resolved.values()))):
             self._unify_repeated_keys(statement, resolved, column)
         return resolved
-
-    def _needs_uuid_spelling(self, statement: Statement, name: str, key: Key, text: str) -> bool:
-        """Return whether parameter `name` must be stored as `text`, which some row of `key` has.
-
-        That holds if the written key equals that row's, or if `text` is the only spelling in all
-        single-column keys, which a join may reference. Refuse `statement` if only its execution can tell.
-        """
-        catalog, value = self._reader.catalog, get_canonical_text(text)
-        parents = frozenset(
-            column
-            for column in self.list_columns("uuid")
-            if Key(column, {}, False) in list_keys(catalog, *column)
-        )
-        if text == value or self._find_spellings([text], parents, "uuid")[value] == {text}:
-            return True
-        rows = list_written_rows(statement, name, catalog.tables[key.column[0]])
-        matching_rows = [row for row in rows if self._has_row(key, text, row, is_partial=True)]
-        if any(key.other_columns.keys() - row.keys() for row in matching_rows):
-            raise self._build_error(
-                f"{'.'.join(key.column)} has {value!r} as {text!r}, and the rest of its unique key is "
-                "unknown: update its UUIDs to lower case with hyphens, or send the parameter as text"
-            )
-        return bool(matching_rows)
 
     def _unify_repeated_keys(self, statement: Statement, texts: dict[str, str], column: ColumnName) -> None:
         """Give those of `texts` that may be in one key the same spelling, or refuse an upsert."""
@@ -261,7 +236,7 @@ class SpellingResolver:
         uncommitted_rows = (
             each
             for write in self._list_writes(text, frozenset([key.column]))
-            for each in (list_written_rows if is_partial else list_inserted_rows)(*write, table)
+            for each in list_inserted_rows(*write, table)
         )
         return bool(list(self._reader.stream_rows(sql, **parameters))) or any(
             all(

@@ -328,14 +328,11 @@ class TypeResolver:
         node = node.unalias()
         if isinstance(node, exp.Subquery):
             return self._resolve_value(node.selects[0]) if node.selects else None
-        if not isinstance(node, exp.Column):
-            return node
-        reference, owner = self._names.resolve_column(node), node.parent and node.parent.parent
-        is_left_operand = isinstance(node.parent, exp.EQ) and node.arg_key == "this"
-        if reference is None and is_left_operand and isinstance(owner, exp.Update):
-            # The target of SET is not ambiguous, even if a table of FROM has a column of that name.
-            return StoredColumn(str(self._names.resolve_table(get_target(owner))), node.name)
-        return self._resolve_reference(reference)
+        return (
+            self._resolve_reference(self._names.resolve_column(node))
+            if isinstance(node, exp.Column)
+            else node
+        )
 
     def _resolve_reference(self, reference: Reference | None) -> _Counterpart | None:
         if reference is None or (source := reference.source) is None:
