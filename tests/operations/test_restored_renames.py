@@ -78,3 +78,31 @@ def test_migration_that_exchanges_names_needs_no_operator(restore_after, tmp_pat
 
     assert cluster.query_database("a", "SELECT id FROM drafts") == [(1,)]
     assert cluster.query_rows("a", "SELECT id FROM draft") == [(2,)]
+
+
+@pytest.mark.parametrize(
+    "repeats_view_change",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=DejimaError, reason="it looks renamed")
+        ),
+    ],
+)
+def test_migration_exchanges_names_after_a_direct_view_change(restore_after, tmp_path, repeats_view_change):
+    cluster, view_sql = restore_after("SELECT"), "CREATE OR REPLACE VIEW tags AS TABLE new_tag"
+    with cluster.connect_database("a") as direct:
+        direct.execute(view_sql)
+    cluster.start_node("a")
+    (cluster.directory / "peers/a/migration.sql").write_text(EXCHANGE_SQL.format("tag", "new_tag"))
+    run_command("reconfigure", cluster.directory).check_returncode()
+    cluster.commit_when_available("a", "INSERT INTO tag VALUES (2)")
+    cluster.stop_node("a")
+
+    list_storage_parts(cluster, "a")["database"].restore_copy(tmp_path / "dump")
+    if repeats_view_change:
+        with cluster.connect_database("a") as direct:
+            direct.execute(view_sql)
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT id FROM tag") == [(2,)]
