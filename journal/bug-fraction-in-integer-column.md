@@ -21,3 +21,7 @@ rewrite (three runs). A decimal result within two units in the last place of a t
 bulk `INSERT` with a float, at the cost above. `test_update_without_arithmetic_rounds` is an expected failure.
 
 **Test.** `tests/api/test_implicit_casts.py::test_update_rounds_for_an_integer_column` and the two tests after it
+
+**Regression.** Found by an independent tester (a model), clients. An `INSERT` without a column list stored 11.0 for 10.75 in a REAL
+column after a generated INTEGER column. The implicit column list now omits generated columns, as SQLite does. The cost, one pass over
+the tables' columns per rewrite, is unmeasured. Test: `test_implicit_column_list_omits_generated_columns`.

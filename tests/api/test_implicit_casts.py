@@ -17,6 +17,8 @@ SCHEMA = """CREATE TABLE ride (id INTEGER PRIMARY KEY, cents BIGINT, seats INTEG
     weight DOUBLE PRECISION, active BOOLEAN, note TEXT, started TIMESTAMP, billed_on DATE);
 INSERT INTO ride VALUES (1, 1001, 3, 0.5, 0.5, true, '5', '2024-03-01T10:00:00', '2024-03-01'),
     (2, 1002, 10, 1.25, 1.25, false, 'b', '2024-03-01T23:00:00', NULL);"""
+GENERATED_SCHEMA = """CREATE TABLE Line (id INTEGER PRIMARY KEY, quantity INTEGER,
+    Doubled INTEGER GENERATED ALWAYS AS (quantity * 2) STORED, price REAL, cents INTEGER);"""
 NOON = "2024-03-01T12:00:00"
 
 
@@ -24,7 +26,7 @@ NOON = "2024-03-01T12:00:00"
 def cluster(start_module_alliance):
     alliance = create_item_alliance("ab")
     alliance.peers["a"]["managed_tables"] = "all"
-    alliance.schemas["a"] += SHARED_SCHEMA + SCHEMA
+    alliance.schemas["a"] += SHARED_SCHEMA + SCHEMA + GENERATED_SCHEMA
     alliance.schemas["b"] += SHARED_SCHEMA
     views = dict.fromkeys("ab", "SELECT id, cents FROM wallet")
     alliance.add_group("ab", views, table="wallet", columns={"id": "integer", "cents": "integer"})
@@ -199,3 +201,9 @@ def test_later_text_cast_does_not_hide_an_unknown_type(urls):
 @pytest.mark.parametrize(("expression", "parameters"), [("$1", [Decimal("1.5")]), ("1.5", []), ("rate", [])])
 def test_update_without_arithmetic_rounds(urls, expression, parameters):
     assert_equal_results(urls, f"UPDATE ride SET cents = {expression} RETURNING cents", parameters)
+
+
+@pytest.mark.parametrize("source", ["VALUES ({})", "SELECT {}"])
+def test_implicit_column_list_omits_generated_columns(urls, source):
+    sql = f"INSERT INTO line {source.format('1, 2, 10 * 1.075, 10 * 1.075')} RETURNING price, cents"
+    assert fetch_rows(urls[0], sql, []) == [(10.75, 11)]
