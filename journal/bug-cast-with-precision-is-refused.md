@@ -12,3 +12,7 @@ follow the precision. `CAST($1::timestamp(3) AS timestamp(3))` is still refused.
 **Cost.** None is known. Speed is unmeasured.
 
 **Test.** `tests/api/test_implicit_casts.py::test_cast_rounds_to_its_precision`
+
+**Regression.** Found by an independent tester (a model), clients. `CAST($1 AS timestamp(6))` with `$1::timestamp` failed with 0A000,
+because the modifiers differed. A cast to a time type now drops the default precision, 6. No cost is known.
+Test: `test_default_precision_is_not_a_second_type`.

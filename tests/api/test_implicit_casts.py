@@ -207,3 +207,10 @@ def test_update_without_arithmetic_rounds(urls, expression, parameters):
 def test_implicit_column_list_omits_generated_columns(urls, source):
     sql = f"INSERT INTO line {source.format('1, 2, 10 * 1.075, 10 * 1.075')} RETURNING price, cents"
     assert fetch_rows(urls[0], sql, []) == [(10.75, 11)]
+
+
+@pytest.mark.parametrize("operand", ["CAST($1 AS timestamp(6))", "$1::timestamp(6)"])
+def test_default_precision_is_not_a_second_type(urls, operand):
+    assert_equal_results(
+        urls, f"SELECT id FROM ride WHERE started > {operand} OR $1::timestamp IS NULL", [NOON]
+    )

@@ -12,6 +12,7 @@ from dejima.api.postgres import errors
 from dejima.api.postgres.emulation.binding import convert_numeric
 from dejima.api.postgres.emulation.values import (
     CONVERTED_TYPES,
+    FULL_PRECISIONS,
     NUMERIC_OID,
     OIDS_BY_NAME,
     Cast,
@@ -221,7 +222,9 @@ def _parse_cast(sql: str, offset: int) -> tuple[Cast | None, int]:
 def _create_cast(name: str, zone_suffix: str | None, *modifiers: str | None) -> Cast:
     if (name := (name + (zone_suffix or "")).lower()) not in OIDS_BY_NAME:
         raise SqlError(errors.FEATURE_NOT_SUPPORTED, f"a cast to {name} is not supported")
-    return Cast(OIDS_BY_NAME[name], tuple(map(int, filter(None, modifiers))))
+    oid, modifier_values = OIDS_BY_NAME[name], tuple(map(int, filter(None, modifiers)))
+    has_default_precision = name.startswith("time") and modifier_values == FULL_PRECISIONS["timestamp"]
+    return Cast(oid, () if has_default_precision else modifier_values)
 
 
 def _translate_value(text: str, cast: Cast | None, translation: Translation) -> str:
