@@ -16,3 +16,6 @@ the cast. It was right before if the operand was text, and wrong if it was a num
 The translated text of a statement with a new copy changes, and so does the fingerprint of its idempotency key. Speed is unmeasured.
 
 **Test.** `tests/api/test_implicit_casts.py::test_first_analyzed_occurrence_types_a_parameter` and the test after it
+
+**Open.** An independent tester (a model), clients, reported that 42P18 as a regression. It stays: SQLite's `->>` can return a number,
+which never equals a text parameter, so rows would be omitted. `test_json_text_is_compared_before_a_text_cast` is an expected failure.

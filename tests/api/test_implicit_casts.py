@@ -214,3 +214,9 @@ def test_default_precision_is_not_a_second_type(urls, operand):
     assert_equal_results(
         urls, f"SELECT id FROM ride WHERE started > {operand} OR $1::timestamp IS NULL", [NOON]
     )
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.IndeterminateDatatype, reason="->> has no static type")
+def test_json_text_is_compared_before_a_text_cast(urls):
+    sql = "SELECT id FROM ride WHERE json_array(note) ->> 0 = $1 OR $1::text IS NULL"
+    assert fetch_rows(urls[0], sql, ["5"]) == [(1,)]
