@@ -3,6 +3,7 @@
 import resource
 import shutil
 
+import psutil
 import pytest
 
 from dejima.errors import DejimaError
@@ -30,6 +31,9 @@ def cluster(module_cluster):
 
 
 def replace_disk(cluster, name):
+    cluster.pause_node(name)
+    for child in psutil.Process(cluster.manifest.nodes[name].pid).children(recursive=True):
+        child.kill()  # A process that folds the log would briefly outlive its node, and write to the disk.
     cluster.kill_node(name)
     shutil.rmtree(cluster.manifest.nodes[name].data_directory)
 

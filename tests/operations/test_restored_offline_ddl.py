@@ -73,3 +73,29 @@ def test_new_labels_and_a_migrated_rename_need_no_operator(cluster, tmp_path):
         database.restore_copy(dump)
         cluster.start_node("a")
         assert cluster.query_rows("a", "SELECT state FROM ride ORDER BY id") == [("canceled",), (None,)]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the replay does not notice the change")
+@pytest.mark.parametrize("sql", [RENAME, "ALTER TABLE ride DISABLE TRIGGER skip"], ids=["label", "trigger"])
+def test_replay_stops_at_offline_ddl_after_a_new_label(cluster, tmp_path, sql):
+    def execute_offline(statement):
+        cluster.stop_node("a")
+        with cluster.connect_database("a") as direct:
+            direct.execute(statement)
+        cluster.start_node("a")
+        cluster.commit_when_available("a", "UPDATE item SET value = value + 1")
+
+    execute_offline(
+        "CREATE TRIGGER skip BEFORE UPDATE ON ride "
+        "FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()"
+    )
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    execute_offline("ALTER TYPE state ADD VALUE 'paid'")
+    execute_offline(sql)
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+
+    with pytest.raises(DejimaError):
+        cluster.start_node("a")
