@@ -5,6 +5,8 @@ from collections.abc import Callable, Collection
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.config.publication import EditReport
 from dejima.errors import DejimaError
@@ -14,6 +16,13 @@ Activation = Callable[[], None]
 """Puts what was read from a launch's files into effect. It cannot fail, and may be called again later."""
 
 logger = logging.getLogger(__name__)
+
+
+def remove_migration(launch: Launch) -> Launch:
+    """Files that are reused from memory must not run a script that the operator may have deleted."""
+    if isinstance(launch, PeerLaunch):
+        return replace(launch, peer=replace(launch.peer, migration_sql=None))
+    return launch
 
 
 class _Reload(NamedTuple):
@@ -154,7 +163,8 @@ class Reloader:
         if not is_latest:
             return
         if self._replaced_reloads:  # No command reports their failure, so their revocations must remain.
-            self._accepted_launch, self._accepted, _ = self._replaced_reloads[-1]
+            replaced_launch, self._accepted, _ = self._replaced_reloads[-1]
+            self._accepted_launch = remove_migration(replaced_launch)
             self._replaced_reloads.clear()
         if self._accepted is not None and self._active is not self._accepted:
             self._active = self._accepted
