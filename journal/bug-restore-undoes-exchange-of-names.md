@@ -30,5 +30,5 @@ releases ignore the new entries, and an exchange is not detected if the header b
 **Test.** `tests/operations/test_restored_server_definitions.py`, `tests/operations/test_restored_definitions.py`
 
 **A false stop.** An independent tester (a model), restores, found one: a view is directly moved to the other table, and a migration then
-exchanges the names. The restored view still depends on its first table. The message now names that view. The check stays, because a
+exchanges the names. The restored view still depends on its first table. The check stays, because a
 view on the wrong table is worse than a stop. `test_migration_exchanges_names_after_a_direct_view_change` has the expected failure.

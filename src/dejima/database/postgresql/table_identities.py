@@ -36,6 +36,5 @@ def list_missing_renames(actual: Definitions, old: Definitions, new: Definitions
         if identity and old_key.startswith(_PREFIX) and identity[0] in new_by_oid:
             new_key, dependents = new_by_oid[identity[0]]
             moved_dependents = dependents.intersection(identity).difference(new.get(old_key) or ())
-            if names := moved_dependents.intersection(actual.get(old_key) or ()):
-                old_name, new_name = old_key.removeprefix(_PREFIX), new_key.removeprefix(_PREFIX)
-                yield f"rename table {old_name} to {new_name} ({min(names)} must depend on {new_name})"
+            if moved_dependents.intersection(actual.get(old_key) or ()):
+                yield f"rename table {old_key.removeprefix(_PREFIX)} to {new_key.removeprefix(_PREFIX)}"
