@@ -63,3 +63,15 @@ def test_row_that_moved_between_views_with_different_keys_keeps_its_private_data
     resynchronize_peer(scenario, backup)
 
     assert scenario.select_rows("b", "SELECT note FROM trip WHERE id = 1") == [("of 1",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A partial unique index requires --match-keys")
+def test_moved_row_under_a_partial_unique_index_needs_no_operator():
+    index_sql = "CREATE UNIQUE INDEX trip_id ON trip (id) WHERE id IS NOT NULL;"
+    schema = SCHEMA.format("note TEXT, row_id INTEGER PRIMARY KEY") + NOTES_SQL + index_sql
+    scenario, backup = run_statements(MOVE_SQL.format(1), schema=schema)
+
+    result = resynchronize_peer(scenario, backup)
+
+    assert scenario.nodes["b"].has_state("ready"), result
+    assert scenario.select_rows("b", TRIPS_SQL) == [(1, 2, "of 1"), *INITIAL_TRIPS[1:]]
