@@ -13,3 +13,8 @@ remove a member. If the migration is refused, the recorded files stay in effect,
 **Cost.** Until the migration has run, such writes are `unavailable` even if the new view shares them too.
 
 **Test.** `test_start_with_a_new_migration_sends_no_withdrawn_row` in `tests/operations/test_pending_changes.py`
+
+**Still open.** An independent tester (a model), starts, found that a refused migration at a start ends a withdrawal, on SQLite and
+PostgreSQL. A write that got `share_withdrawn` commits after the restart and reaches the partner. By the tester's reading, the installation
+clears `_is_pending_since_start` on an error too, so the recorded views stay in use. No fix was attempted.
+`test_start_with_a_refused_migration_sends_no_withdrawn_row` is a strict xfail.

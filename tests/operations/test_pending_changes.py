@@ -113,6 +113,26 @@ def test_start_with_a_new_migration_sends_no_withdrawn_row(start_alliance):
     cluster.commit_when_available("a", INCREMENT)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a refused migration reactivates the recorded views"
+)
+def test_start_with_a_refused_migration_sends_no_withdrawn_row(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab"), deployed=True)
+    cluster.alliance.get_share("a", "ab")["view"] = f"{ITEM_VIEW} WHERE id < 5"
+    install_files(cluster, "a")
+    with pytest.raises(DejimaError, match="would differ"):
+        wait_until_in_effect(cluster, "a")
+    (cluster.directory / "a/peers/a/migration.sql").write_text("CREATE INDEX note_index ON note (typo)")
+    crash_node(cluster, "a")
+    with pytest.raises(DejimaError, match="typo"):
+        wait_until_in_effect(cluster, "a")
+    cluster.commit_when_available("b", INCREMENT)
+
+    cluster.submit_transaction("a", "UPDATE item SET value = 7 WHERE id = 8")
+
+    assert cluster.query_rows("b", "SELECT value FROM item WHERE id = 8") == [(0,)]
+
+
 @pytest.mark.parametrize("is_postgresql", [False, True])
 def test_partial_copy_is_never_read(start_alliance, create_postgresql_database, is_postgresql):
     cluster = start_alliance(create_item_alliance("ab"), deployed=True)
