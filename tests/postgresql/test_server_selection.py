@@ -2,7 +2,7 @@
 
 import shutil
 import subprocess
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 import httpx
@@ -35,6 +35,16 @@ class Server:
 
     def stop(self):
         postgresql.stop_server(self.directory, "immediate")
+
+    @contextmanager
+    def suspend_processes(self):
+        postmaster = psutil.Process(int((self.directory / "data/postmaster.pid").read_text().split()[0]))
+        with ExitStack() as cleanup:
+            for process in (postmaster, *postmaster.children()):
+                with suppress(psutil.NoSuchProcess):
+                    process.suspend()
+                    cleanup.callback(process.resume)
+            yield
 
     def copy_from(self, source):
         options = [f"--dbname={source.url}", f"--pgdata={self.directory}/data", "-cfast", "--no-sync"]
@@ -115,13 +125,26 @@ def test_promoted_replica_at_the_same_address_is_another_server(servers):
             member.database.check_server()
 
 
+@pytest.mark.xfail(strict=True, reason="only the monitor reports it, and the writer can overtake the monitor")
+def test_writer_reports_a_hung_server_before_it_leaves(servers, caplog):
+    replica, source, url = servers
+    with closing(Member(url, SCHEMA)) as member:
+        replica.copy_from(source)
+        replica.start()
+
+        with source.suspend_processes(), pytest.raises(DatabaseUnavailableError, match="another history"):
+            member.database.check_server()
+
+    causes = [record.cause for record in caplog.records if record.message == "database_problem"]
+    assert causes == ["the database server does not answer"]
+
+
 def test_peer_reports_and_leaves_a_hung_server(servers, start_alliance):
     replica, source, url = servers
     cluster = start_alliance(create_note_alliance("ab", database=url))
     replica.copy_from(source)
     cluster.commit_transaction("a", "INSERT INTO note VALUES (1, 'before')")
     replica.start()
-    postmaster = psutil.Process(int((source.directory / "data/postmaster.pid").read_text().split()[0]))
 
     def insert_note():
         with suppress(httpx.TransportError):
@@ -129,11 +152,7 @@ def test_peer_reports_and_leaves_a_hung_server(servers, start_alliance):
             outcome = cluster.submit_transaction("a", "INSERT INTO note VALUES (2, 'after')", **options)
             return outcome["status"] == "committed"
 
-    with ExitStack() as cleanup:
-        for process in (postmaster, *postmaster.children()):
-            with suppress(psutil.NoSuchProcess):
-                process.suspend()
-                cleanup.callback(process.resume)
+    with source.suspend_processes():
         wait_until(insert_note, 90)
 
     assert "the database server does not answer" in str(cluster.read_log("a"))
