@@ -125,7 +125,6 @@ def test_promoted_replica_at_the_same_address_is_another_server(servers):
             member.database.check_server()
 
 
-@pytest.mark.xfail(strict=True, reason="only the monitor reports it, and the writer can overtake the monitor")
 def test_writer_reports_a_hung_server_before_it_leaves(servers, caplog):
     replica, source, url = servers
     with closing(Member(url, SCHEMA)) as member:

@@ -1,7 +1,6 @@
 """The primary's periodic checks of its PostgreSQL server."""
 
 import asyncio
-import logging
 import time
 from contextlib import closing, suppress
 from typing import TYPE_CHECKING, cast
@@ -19,8 +18,6 @@ CHECK_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 10.0
 MAX_SILENCE_SECONDS = 5.0
 """The writer's connection sends a request every second, unless it waits for a reply."""
-
-logger = logging.getLogger(__name__)
 
 
 async def probe_database(url: str) -> bool:
@@ -43,8 +40,7 @@ async def watch_server_replies(database: ManagedDatabase) -> None:
         if store.problem or time.monotonic() < send_time + MAX_SILENCE_SECONDS:
             continue
         if not await probe_database(store.url) and send_time == store.connection.send_time:
-            store.problem = "the database server does not answer"
-            logger.warning("database_problem", extra={"cause": store.problem})
+            store.report_silent_server()
 
 
 async def _reclaim_writer_lock(primary: Primary, database: ManagedDatabase) -> None:

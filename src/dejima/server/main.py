@@ -72,8 +72,8 @@ async def _serve(
         resources.callback(asyncio.create_task(compact_heap_when_idle()).cancel)
         try:
             return await process.run_until_stopped(load_launch)
-        except DatabaseUnavailableError:
-            logger.warning("database_connection_lost")
+        except DatabaseUnavailableError as error:
+            logger.warning("database_connection_lost", extra={"cause": str(error)})
         except ReplacedError as error:
             logger.warning("demoted", extra={"cause": str(error)})
     # The server may come back without its last commits, so recover exactly as after a crash.

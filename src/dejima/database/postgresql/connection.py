@@ -116,7 +116,7 @@ def build_settings_call(settings: Mapping[str, str], *, is_local: bool = False) 
     return build_call(f"SELECT {', '.join(changes)}")
 
 
-class _NoReplyError(DatabaseUnavailableError):
+class NoReplyError(DatabaseUnavailableError):
     """Unlike a refused login, it suggests that the server hangs."""
 
 
@@ -126,7 +126,7 @@ class _OtherServerError(DatabaseUnavailableError):
 
 def _check_probe_timeout(elapsed_seconds: float) -> None:
     if elapsed_seconds > _PROBE_TIMEOUT_SECONDS:
-        raise _NoReplyError(f"the server has not answered for {_PROBE_TIMEOUT_SECONDS:g} s")
+        raise NoReplyError(f"the server has not answered for {_PROBE_TIMEOUT_SECONDS:g} s")
 
 
 def list_addresses(url: str) -> list[ServerIdentity]:
@@ -159,7 +159,7 @@ def _is_server_replaced(url: str, server: ServerIdentity) -> bool:
     try:
         probe_server(PinnedUrl.from_server(url, server))
     except StorageError as error:
-        return isinstance(error, _NoReplyError | _OtherServerError)
+        return isinstance(error, NoReplyError | _OtherServerError)
     return False
 
 
@@ -189,7 +189,7 @@ def _connect_session(url: str) -> WatchedSession:
     try:
         return waiting.run_in_thread(lambda: WatchedSession.connect(**options, **parameters))
     except psycopg.errors.ConnectionTimeout as error:
-        raise _NoReplyError(str(error)) from None
+        raise NoReplyError(str(error)) from None
     except psycopg.OperationalError as error:
         if isinstance(url, PinnedUrl) and url.start_time and (other_url := _find_other_address(url)):
             return _connect_session(other_url)
@@ -280,7 +280,7 @@ class Connection:
         on_wait, self.on_wait = self.on_wait, _check_probe_timeout
         try:
             yield
-        except _NoReplyError:
+        except NoReplyError:
             self.close()
             raise
         finally:

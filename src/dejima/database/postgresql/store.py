@@ -18,7 +18,7 @@ from dejima.database.interface import Commit, Operations
 from dejima.database.metadata import FEED_SCHEMAS, MIGRATION_RECORDS, TIMELINES
 from dejima.database.migration_steps import NewMigration
 from dejima.database.postgresql.attachment import Attachment
-from dejima.database.postgresql.connection import START_TIME_SQL, Connection
+from dejima.database.postgresql.connection import START_TIME_SQL, Connection, NoReplyError
 from dejima.database.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED, ServerError, describe_cause
 from dejima.database.postgresql.expiry import RowExpiry
 from dejima.database.postgresql.indexes import INDEX_TABLE
@@ -35,6 +35,7 @@ from dejima.database.postgresql.statistics import StatisticsRefresher
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.postgresql.triggers import REPLAY_SETTINGS
 from dejima.database.postgresql.values import encode_parameters
+from dejima.database.postgresql.watched_session import NO_REPLY_MESSAGE
 from dejima.errors import DatabaseUnavailableError, LogGapError, StorageError
 from dejima.sql.catalog import NOTIFICATION_TABLE, Table
 
@@ -348,7 +349,9 @@ class PostgresqlStore:
         self.connection.close()
         try:
             connection = Connection(self.url, self.connection.settings)
-        except DatabaseUnavailableError:
+        except DatabaseUnavailableError as error:
+            if isinstance(error, NoReplyError):
+                self.report_silent_server()
             connection = Connection(str(self.url), self.connection.settings)
         with ExitStack() as cleanup:
             cleanup.callback(connection.close)
@@ -368,6 +371,10 @@ class PostgresqlStore:
                 cleanup.pop_all()
                 logger.info("database_reconnected")
         return state
+
+    def report_silent_server(self) -> None:
+        """Set `problem` unless there is one. The next successful check or commit clears it."""
+        self._set_problem(self.problem or NO_REPLY_MESSAGE)
 
     def _set_problem(self, problem: str) -> None:
         if problem not in ("", self.problem):

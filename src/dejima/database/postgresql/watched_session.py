@@ -8,7 +8,8 @@ from psycopg.abc import PQGen
 
 from dejima.database import waiting
 
-FAILOVER_MESSAGE = "the server does not answer, and another one accepts writes"
+NO_REPLY_MESSAGE = "the database server does not answer"
+FAILOVER_MESSAGE = f"{NO_REPLY_MESSAGE}, and another one accepts writes"
 
 _Result = TypeVar("_Result")
 
