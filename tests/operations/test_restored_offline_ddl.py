@@ -13,6 +13,14 @@ INSERT INTO ride VALUES (1, 'closed', '{east}', 'erased');"""
 RENAME = "ALTER TYPE state RENAME VALUE 'closed' TO 'canceled'"
 EXCHANGE = """ALTER TYPE zone RENAME VALUE 'east' TO 'other'; ALTER TYPE zone RENAME VALUE 'west' TO 'east';
 ALTER TYPE zone RENAME VALUE 'other' TO 'west'"""
+TRIGGER = """CREATE TRIGGER skip BEFORE UPDATE ON {}
+FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();"""
+SCHEMA += f"""CREATE TABLE trip (id int PRIMARY KEY) PARTITION BY RANGE (id);
+CREATE TABLE p0 PARTITION OF trip FOR VALUES FROM (0) TO (10); {TRIGGER.format("trip")}"""
+NEW_PARTITION = "CREATE TABLE p1 PARTITION OF trip FOR VALUES FROM (10) TO (20);"
+DISABLE = "ALTER TABLE {} DISABLE TRIGGER skip;"
+TRIGGERS_QUERY = """SELECT tgrelid::regclass::text, tgname, tgenabled FROM pg_trigger
+WHERE tgname ~ '^skip' ORDER BY 1, 2"""
 INSERT = "INSERT INTO ride (id) VALUES (2)"
 QUERY = "SELECT ride::text FROM ride ORDER BY id"
 
@@ -75,27 +83,70 @@ def test_new_labels_and_a_migrated_rename_need_no_operator(cluster, tmp_path):
         assert cluster.query_rows("a", "SELECT state FROM ride ORDER BY id") == [("canceled",), (None,)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the replay does not notice the change")
-@pytest.mark.parametrize("sql", [RENAME, "ALTER TABLE ride DISABLE TRIGGER skip"], ids=["label", "trigger"])
-def test_replay_stops_at_offline_ddl_after_a_new_label(cluster, tmp_path, sql):
-    def execute_offline(statement):
-        cluster.stop_node("a")
-        with cluster.connect_database("a") as direct:
-            direct.execute(statement)
-        cluster.start_node("a")
-        cluster.commit_when_available("a", "UPDATE item SET value = value + 1")
+def execute_offline(cluster, sql):
+    cluster.stop_node("a")
+    with cluster.connect_database("a") as direct:
+        direct.execute(sql)
+    cluster.start_node("a")
+    cluster.commit_when_available("a", "UPDATE item SET value = value + 1")
 
-    execute_offline(
-        "CREATE TRIGGER skip BEFORE UPDATE ON ride "
-        "FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()"
-    )
+
+@pytest.mark.parametrize(
+    ("earlier_sql", "sql", "message"),
+    [
+        pytest.param("ALTER TYPE state ADD VALUE 'paid'", RENAME, "type public.state", id="label"),
+        pytest.param("ALTER TYPE zone ADD VALUE 'north'", EXCHANGE, "type public.zone", id="labels"),
+        pytest.param("SELECT", DISABLE.format("trip"), "add to table trip: DISABLE TRIGGER skip", id="root"),
+        pytest.param("SELECT", DISABLE.format("p0"), "add to table p0 .*: DISABLE TRIGGER skip", id="leaf"),
+        pytest.param(
+            NEW_PARTITION + TRIGGER.format("p1").replace("skip", "skip_own"),
+            "ALTER TABLE p1 DISABLE TRIGGER skip_own",
+            "add to table p1 .*: DISABLE TRIGGER skip_own",
+            id="later_partition",
+        ),
+    ],
+)
+def test_replay_stops_at_the_second_offline_ddl(cluster, tmp_path, earlier_sql, sql, message):
     database = list_storage_parts(cluster, "a")["database"]
     dump = database.save_copy(tmp_path / "dump")
-    execute_offline("ALTER TYPE state ADD VALUE 'paid'")
-    execute_offline(sql)
+    execute_offline(cluster, earlier_sql)
+    execute_offline(cluster, sql)
+    cluster.stop_node("a")
+    expected_rows = [cluster.query_database("a", query) for query in (QUERY, TRIGGERS_QUERY)]
+
+    database.restore_copy(dump)
+    with pytest.raises(DejimaError, match=message):
+        cluster.start_node("a")
+    execute_offline(cluster, sql)
+
+    assert [cluster.query_database("a", query) for query in (QUERY, TRIGGERS_QUERY)] == expected_rows
+
+
+def test_replay_stops_at_an_enabled_trigger(cluster, tmp_path):
+    execute_offline(cluster, DISABLE.format("trip"))
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    execute_offline(cluster, "ALTER TABLE trip ENABLE TRIGGER skip")
     cluster.stop_node("a")
 
     database.restore_copy(dump)
-
-    with pytest.raises(DejimaError):
+    with pytest.raises(DejimaError, match="remove from table trip: DISABLE TRIGGER skip"):
         cluster.start_node("a")
+    execute_offline(cluster, "ALTER TABLE trip ENABLE TRIGGER skip")
+
+
+@pytest.mark.parametrize("table", ["trip", "ONLY trip", "p0"])
+def test_migration_that_disables_a_trigger_needs_no_operator(cluster, tmp_path, table):
+    database = list_storage_parts(cluster, "a")["database"]
+    dumps = [database.save_copy(tmp_path / "before")]
+    (cluster.directory / "peers/a/migration.sql").write_text(DISABLE.format(table))
+    run_command("reconfigure", cluster.directory).check_returncode()
+    dumps.append(database.save_copy(tmp_path / "after"))
+    execute_offline(cluster, NEW_PARTITION)
+    expected_rows = cluster.query_database("a", TRIGGERS_QUERY)
+
+    for dump in dumps:
+        cluster.stop_node("a")
+        database.restore_copy(dump)
+        cluster.start_node("a")
+        assert cluster.query_database("a", TRIGGERS_QUERY) == expected_rows

@@ -19,6 +19,10 @@ _DEFINITIONS_SQL = rf"""WITH relation (oid, name) AS (
     WHERE NOT tgisinternal AND tgparentid = 0 AND tgname !~ '^dejima_')
 SELECT name, pg_get_triggerdef(oid) AS sql FROM own_trigger
 UNION SELECT '{_CODE_PREFIX}' || tgfoid::regprocedure, pg_get_functiondef(tgfoid) FROM own_trigger
+UNION SELECT name,
+    concat(CASE tgenabled WHEN 'D' THEN 'DISABLE' ELSE 'ENABLE' END, ' TRIGGER ', quote_ident(tgname))
+FROM relation r JOIN pg_trigger t ON tgrelid = r.oid WHERE NOT tgisinternal AND tgname !~ '^dejima_'
+    AND (tgenabled = 'D') <> EXISTS (SELECT FROM pg_trigger WHERE oid = t.tgparentid AND tgenabled = 'D')
 UNION SELECT name, pg_get_constraintdef(c.oid) FROM relation r JOIN pg_constraint c ON conrelid = r.oid
 WHERE contype IN ('c', 'f', 'p', 'u', 'x') AND conparentid = 0 AND coninhcount = 0
 UNION SELECT name, quote_ident(attname) || ' NOT NULL' FROM relation JOIN pg_attribute ON attrelid = oid

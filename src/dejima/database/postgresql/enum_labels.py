@@ -28,6 +28,7 @@ def list_missing_label_renames(actual: Definitions, old: Definitions, new: Defin
         actual_labels, old_labels, new_labels = actual[key] or [], old[key] or [], new[key] or []
         if _is_subsequence(new_labels, actual_labels):
             continue  # An earlier restore may have lost a label that no row used.
+        old_labels = [label for label in old_labels if label in actual_labels]  # It may lack new labels.
         if _is_subsequence(old_labels, actual_labels) and not _is_subsequence(old_labels, new_labels):
             yield f"rename labels of type {key.removeprefix(_PREFIX)} so that it has {', '.join(new_labels)}"
 
