@@ -67,3 +67,16 @@ One suite on 2,000 IOPS passed 4 of 4 runs.
 
 An assertion on a bare status did not show why a write was refused. `RunningCluster` now logs every refusal, and the statuses of
 `submit_continuously` include the code and message in their repr.
+
+## Races that a review of the tests found
+
+A reviewer (a model) read the process tests for dependencies on timing. No assertion or timeout changed, and neither did the product.
+
+| Test | Race | Evidence | It now waits until |
+|---|---|---|---|
+| `test_standby_takes_over_although_its_backend_hangs` | It could suspend the backend of a running compilation, whose hang is another, open bug | It failed with a delay of 1.5 s in the compilation | one backend has run the catalog query three times |
+| `test_partial_copy_of_the_first_release_is_not_served` | It wrote at peer a once peer c served | It failed with a pause of 12 s in the start of a | all nodes serve |
+| `test_restore_repeats_a_direct_setval` | It expected the periodic poll of sequences within 5 s | Reading | the log has both values |
+| The two callers of `wait_until_results_expired` | After a sleep of 2 s, an empty table could mean "not indexed yet" instead of "expired" | Reading | the last batch is indexed |
+
+The first two pass with those delays.

@@ -11,7 +11,6 @@ import pytest
 
 from dejima.database.postgresql.queries import RESULTS_TABLE
 from dejima.errors import DejimaError
-from dejima.server.service import DATABASE_CHECK_SECONDS
 from tests.support.alliances import AllianceBuilder, create_note_alliance
 from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
@@ -228,7 +227,9 @@ def test_resynchronization_keeps_or_saves_all_private_data(start_alliance, tmp_p
 def wait_until_results_expired(cluster, postgresql_peers=()):
     table = RESULTS_TABLE if "b" in postgresql_peers else "dejima_results"
     wait_until(lambda: cluster.query_database("b", "SELECT id FROM item WHERE id = 21"))
-    time.sleep(2 * DATABASE_CHECK_SECONDS)  # SQLite indexes the latest results at the next check.
+    if "b" not in postgresql_peers:  # SQLite moves the latest results to `table` at the next check.
+        sql = "SELECT max(indexed_position) = max(position) FROM dejima_commits"
+        wait_until(lambda: cluster.query_database("b", sql) == [(1,)])
     wait_until(lambda: not cluster.query_database("b", f"SELECT 1 FROM {table}"))
 
 

@@ -31,7 +31,8 @@ def test_partial_copy_of_the_first_release_is_not_served(run_release, request, t
     cluster = RunningCluster(directory)
     for name in cluster.manifest.nodes:
         cluster.start_node(name, wait=False)
-    wait_until_serving(cluster, "c")
+    for name in cluster.manifest.nodes:
+        wait_until_serving(cluster, name)
 
     response = cluster.send_request("c", "POST", "/v1/query", json={"sql": "SELECT id FROM zone"}).json()
     assert response.get("error", {}).get("code") == "copy_incomplete", response

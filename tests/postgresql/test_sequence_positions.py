@@ -1,17 +1,18 @@
 """The peer respects the position that RESTART or `setval` gives a sequence."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from threading import Event
 
 import psycopg
 import pytest
+from msgspec import msgpack
 
 from dejima.database.postgresql.sequences import SEQUENCE_TABLE, build_log_statement
-from dejima.server.service import DATABASE_CHECK_SECONDS
 from tests.postgresql.test_member_code import open_member  # noqa: F401
 from tests.postgresql.test_sequence_recovery import INSERT, generate_key
 from tests.support.alliances import create_item_alliance
+from tests.support.clusters import wait_until
 from tests.support.storage import list_storage_parts
 
 SCHEMA = """CREATE TABLE cab (id serial PRIMARY KEY, fare int);
@@ -105,7 +106,7 @@ def test_advance_does_not_rewind_concurrent_draws(member, connection):
     assert len(keys) - len(set(keys)) == 0
 
 
-def restore_after_requests(start_alliance, tmp_path, requests, direct_sql=None, **peer_options):
+def restore_after_requests(start_alliance, tmp_path, requests, before_stop=None, **peer_options):
     """Run each of `requests` on its own table, restore an earlier dump, and return the next keys."""
     alliance = create_item_alliance("ab")
     alliance.peers["a"].update(database="postgresql", **peer_options)
@@ -120,11 +121,8 @@ def restore_after_requests(start_alliance, tmp_path, requests, direct_sql=None, 
         for table, sql in zip(tables, requests, strict=True):
             for statement in sql.format(table).split(";"):
                 connection.execute(statement)
-    if direct_sql:
-        cluster.query_database("a", direct_sql)
-        for _ in range(5):
-            time.sleep(DATABASE_CHECK_SECONDS)
-            cluster.commit_transaction("a", "UPDATE item SET value = value + 1 WHERE id = 1")
+    if before_stop:
+        before_stop(cluster)
     cluster.stop_node("a")
     database.restore_copy(dump)
     cluster.start_node("a")
@@ -163,8 +161,21 @@ def test_replay_of_a_backward_setval_keeps_later_draws(member, connection):
 @pytest.mark.parametrize("worker_count", [0, 1])
 def test_restore_repeats_a_direct_setval(start_alliance, tmp_path, worker_count):
     requests = ["INSERT INTO {} DEFAULT VALUES", "INSERT INTO {} VALUES (1)"]
-    direct_sql = "SELECT setval('note_0_id_seq', 500), setval('note_1_id_seq', 700, false)"
-    keys = restore_after_requests(start_alliance, tmp_path, requests, direct_sql, trial_workers=worker_count)
+    last_values = [("public.note_0_id_seq", 500), ("public.note_1_id_seq", 699)]
+
+    def commit_and_find_values(cluster):
+        """The first commit after a periodic poll logs the changed values."""
+        cluster.commit_transaction("a", "UPDATE item SET value = value + 1 WHERE id = 1")
+        paths = Path(cluster.manifest.nodes["a"].data_directory).glob("log/*.log")
+        content = b"".join(path.read_bytes() for path in paths)
+        return all(msgpack.encode(each) in content for each in last_values)
+
+    def set_values(cluster):
+        sql = "SELECT setval('note_0_id_seq', 500), setval('note_1_id_seq', 700, false)"
+        cluster.query_database("a", sql)
+        wait_until(lambda: commit_and_find_values(cluster))
+
+    keys = restore_after_requests(start_alliance, tmp_path, requests, set_values, trial_workers=worker_count)
     assert keys == [501, 700]
 
 

@@ -1,6 +1,7 @@
 """Connections that hang or hold the writer's lock do not stop a peer with standbys."""
 
 import os
+from collections import Counter
 from contextlib import ExitStack, closing, suppress
 
 import psutil
@@ -22,7 +23,7 @@ from tests.support.replicas import (
 )
 
 STANDBY_BACKEND_QUERY = (
-    "SELECT pid FROM pg_stat_activity WHERE state = 'idle' AND query ~ '^.WITH namespaces'"
+    "SELECT pid, query_start::text FROM pg_stat_activity WHERE state = 'idle' AND query ~ '^.WITH namespaces'"
 )
 SUSPENDING_MODULE = """
 import os, pathlib, signal
@@ -46,11 +47,25 @@ def cluster(start_alliance):
     return start_alliance(create_replicated_alliance(1, database="postgresql", min_log_copies=1))
 
 
+def find_standby_backend(connection):
+    """Return the pid of the backend on which the standby has finished compiling its rules.
+
+    A compilation begins with the query of the periodic check, and a failed check closes the backend.
+    """
+    checks = set()
+
+    def find_pid():
+        checks.update(map(tuple, connection.fetch_rows(STANDBY_BACKEND_QUERY)))
+        return next((pid for pid, count in Counter(pid for pid, _ in checks).items() if count >= 3), None)
+
+    return wait_until(find_pid)
+
+
 def test_standby_takes_over_although_its_backend_hangs(cluster):
     primary = wait_until_in_sync(cluster, REPLICAS[:2])
     [standby] = set(REPLICAS[:2]) - {primary}
     with closing(Connection(find_peer_launch(cluster.directory, "a").database_url)) as connection:
-        [(pid,)] = wait_until(lambda: connection.fetch_rows(STANDBY_BACKEND_QUERY))
+        pid = find_standby_backend(connection)
 
     with ExitStack() as cleanup:
         (backend := psutil.Process(pid)).suspend()
