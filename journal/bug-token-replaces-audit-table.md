@@ -18,6 +18,12 @@ uses `dejima_origin()` or is named by code that does.
 **Cost.** A token must drop an audit table together with the audited tables, or after them, and cannot reuse its name in
 another schema. Names are matched as words of the function's text, so an unrelated table with such a name is protected too.
 
+**Follow-up.** An independent tester (a model), guards, found two defects of that matching: `NEW.note` or a comment
+protected an unrelated table `note`, and `"audit-log"` was split into words and left unprotected. The match now skips
+comments, fields of `NEW` and `OLD`, and unquoted `INSERT` column lists, and includes quoted identifiers. Any other word,
+such as a variable, still protects a table of that name: a strict xfail in `test_token_can_rename_and_drop_an_unrelated_table`.
+Counting only names after `INTO`, `UPDATE`, `FROM` or `JOIN` was not tried, because it would miss `format('%I', 'audit')`.
+
 **Still open.** A session's temporary table hides an audit table from a trigger function that names no schema, as on
 any PostgreSQL server. That session's own writes then leave no audit row. No fix was implemented: a client can set
 `search_path` itself, and refusing every temporary table that hides a permanent one would refuse valid SQL. A

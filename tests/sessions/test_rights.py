@@ -335,6 +335,61 @@ def test_temporary_table_does_not_shadow_an_audit_table(connect, create_audit_tr
     assert get_result(connect(), "TABLE trip_audit") == [(1, "a")]
 
 
+@pytest.fixture
+def create_tour_trigger(administrator, connect):
+    """A function that creates `table_name`, and the table tour with a trigger that runs `body`."""
+    table_names = ["tour", "tour_log", "renamed_table"]
+
+    def create_tables(table_name, body):
+        table_names.append(table_name)
+        connect().execute(f"""CREATE TABLE tour (id int PRIMARY KEY, remark text);
+            CREATE TABLE tour_log (remark text PRIMARY KEY, author text);
+            CREATE TABLE {table_name} (author text PRIMARY KEY);
+            CREATE FUNCTION record_tour() RETURNS trigger LANGUAGE plpgsql
+                AS $$ BEGIN {body}; RETURN NULL; END $$;
+            CREATE TRIGGER record_tour AFTER INSERT ON tour FOR EACH ROW EXECUTE FUNCTION record_tour()""")
+
+    yield create_tables
+    connect().execute(f"DROP TABLE IF EXISTS {', '.join(table_names)}")
+    administrator.execute("DROP FUNCTION record_tour")
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "INSERT INTO tour_log VALUES (coalesce(NEW.remark, OLD.remark), dejima_origin())",
+        "INSERT INTO public.tour_log (remark, author) VALUES (NEW.id, dejima_origin())",
+        "-- the driver's remark\n PERFORM dejima_origin() /* remark */",
+        pytest.param(
+            "DECLARE remark text; BEGIN remark := dejima_origin(); END",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a variable counts as a table"
+            ),
+        ),
+    ],
+)
+def test_token_can_rename_and_drop_an_unrelated_table(connect, create_tour_trigger, body):
+    create_tour_trigger("remark", body)
+    assert get_result(connect(), "ALTER TABLE remark RENAME TO renamed_table") == "ALTER TABLE"
+    connect().execute("ALTER TABLE renamed_table RENAME TO remark")
+    assert get_result(connect(), "DROP TABLE remark") == "DROP TABLE"
+
+
+@pytest.mark.parametrize(
+    ("table_name", "body"),
+    [
+        ('"audit-log"', 'INSERT INTO public."audit-log" (author) VALUES (dejima_origin())'),
+        ('"Audit -- ""log"""', 'INSERT INTO "Audit -- ""log""" VALUES (dejima_origin())'),
+        ("remark", "PERFORM 'remark'::regclass, dejima_origin()"),
+        ("remark", "PERFORM '--', $text$--$text$; INSERT INTO remark VALUES (dejima_origin())"),
+        ("remark", r"PERFORM E'\'--'; INSERT INTO /* audit */ remark (author) VALUES (dejima_origin())"),
+    ],
+)
+def test_audit_table_is_protected_regardless_of_quoting(connect, create_tour_trigger, table_name, body):
+    create_tour_trigger(table_name, body)
+    assert get_result(connect(), f"DROP TABLE {table_name}") == "42501"
+
+
 def test_role_can_replace_its_own_trigger_function(connect, create_role):
     connection = connect(**create_role("GRANT CREATE ON SCHEMA public TO {role}"))
     function = """CREATE OR REPLACE FUNCTION set_level() RETURNS trigger LANGUAGE plpgsql

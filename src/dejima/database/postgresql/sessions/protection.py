@@ -76,6 +76,14 @@ DIGEST_CALLS = [
     calls.ROLLBACK_TO,
     calls.RELEASE,
 ]
+_NON_TABLE_PATTERN = re.compile(
+    r"""(\be'(?:[^'\\]|\\.|'')*' | '[^']*' | "[^"]*" | (\$\w*\$).*?\2
+        | \b(?:update|merge\s+into|delete\s+from)\s+\w+)
+    | \binsert\s+into\s+((?:[\w$.]|"[^"]*")+) (?:\s*\(\s*\w+\s*(?:,\s*\w+\s*)*\))?
+    | --[^\n\r]* | /\*.*?\*/ | \b(?:new|old)\.(?:\w+|"[^"]*")""",
+    re.IGNORECASE | re.DOTALL | re.VERBOSE,
+)
+"""Matches comments, fields of NEW and OLD, and INSERT column lists. Groups 1 and 3 may name a table."""
 
 
 class _Definition(NamedTuple):
@@ -119,7 +127,7 @@ def _list_protected_code(
     That includes the names of the audit tables in the code of triggers and policies. `committed` has
     `definitions` and those of the dropped tables.
     """
-    words = {each: set(re.findall(r"[\w$]+", each.text.lower())) for each in committed}
+    words = {each: _extract_names(each.text) for each in committed}
     references: dict[str, set[str]] = {}
     for each in definitions:
         if each.kind == "code":
@@ -134,7 +142,12 @@ def _list_protected_code(
     reader_oids = {each.table_oid for each in committed if not words[each].isdisjoint(origin_names)}
     audit_table_names = audit_names.union(
         each.name.lower() for each in committed if each.kind == "table" and each.table_oid in reader_oids
-    ).intersection(word for name in guard_names for word in references.get(name, ()))
+    ).intersection(
+        name
+        for each in definitions
+        if each.kind == "code" and each.name.lower() in guard_names
+        for name in _extract_names(_NON_TABLE_PATTERN.sub(_keep_table_text, each.text))
+    )
     return {
         *readers,
         *triggers,
@@ -155,6 +168,16 @@ def _list_protected_code(
             or (each.kind == "trigger_list" and each.table_oid in audit_oids)
         ),
     }
+
+
+def _keep_table_text(match: re.Match[str]) -> str:
+    return match[1] or f" {match[3] or ''} "
+
+
+def _extract_names(text: str) -> set[str]:
+    """Return the words and quoted identifiers of `text` in lowercase, including those in string literals."""
+    quoted_names = re.findall(r'(?="((?:[^"]|"")+)")', text.lower())
+    return {*re.findall(r"[\w$]+", text.lower()), *(name.replace('""', '"') for name in quoted_names)}
 
 
 def _add_references(names: frozenset[str], references: dict[str, set[str]]) -> frozenset[str]:
