@@ -23,6 +23,8 @@ protected an unrelated table `note`, and `"audit-log"` was split into words and 
 comments, fields of `NEW` and `OLD`, and unquoted `INSERT` column lists, and includes quoted identifiers. Any other word,
 such as a variable, still protects a table of that name: a strict xfail in `test_token_can_rename_and_drop_an_unrelated_table`.
 Counting only names after `INTO`, `UPDATE`, `FROM` or `JOIN` was not tried, because it would miss `format('%I', 'audit')`.
+A review (a model) found the same defect for a trigger function whose own name needs quotes, and for
+`format('%I', 'audit log')`. The names from `pg_depend` are now quoted, and a whole string literal also counts as a name.
 
 **Still open.** A session's temporary table hides an audit table from a trigger function that names no schema, as on
 any PostgreSQL server. That session's own writes then leave no audit row. No fix was implemented: a client can set

@@ -340,18 +340,19 @@ def create_tour_trigger(administrator, connect):
     """A function that creates `table_name`, and the table tour with a trigger that runs `body`."""
     table_names = ["tour", "tour_log", "renamed_table"]
 
-    def create_tables(table_name, body):
+    def create_tables(table_name, body, function_name="record_tour"):
         table_names.append(table_name)
         connect().execute(f"""CREATE TABLE tour (id int PRIMARY KEY, remark text);
             CREATE TABLE tour_log (remark text PRIMARY KEY, author text);
             CREATE TABLE {table_name} (author text PRIMARY KEY);
-            CREATE FUNCTION record_tour() RETURNS trigger LANGUAGE plpgsql
+            CREATE FUNCTION {function_name}() RETURNS trigger LANGUAGE plpgsql
                 AS $$ BEGIN {body}; RETURN NULL; END $$;
-            CREATE TRIGGER record_tour AFTER INSERT ON tour FOR EACH ROW EXECUTE FUNCTION record_tour()""")
+            CREATE TRIGGER record_tour AFTER INSERT ON tour FOR EACH ROW
+                EXECUTE FUNCTION {function_name}()""")
 
     yield create_tables
     connect().execute(f"DROP TABLE IF EXISTS {', '.join(table_names)}")
-    administrator.execute("DROP FUNCTION record_tour")
+    administrator.execute('DROP FUNCTION IF EXISTS record_tour, "record-tour"')
 
 
 @pytest.mark.parametrize(
@@ -380,6 +381,7 @@ def test_token_can_rename_and_drop_an_unrelated_table(connect, create_tour_trigg
     [
         ('"audit-log"', 'INSERT INTO public."audit-log" (author) VALUES (dejima_origin())'),
         ('"Audit -- ""log"""', 'INSERT INTO "Audit -- ""log""" VALUES (dejima_origin())'),
+        ('"audit log"', "PERFORM format('%I', 'audit log')::regclass, dejima_origin()"),
         ("remark", "PERFORM 'remark'::regclass, dejima_origin()"),
         ("remark", "PERFORM '--', $text$--$text$; INSERT INTO remark VALUES (dejima_origin())"),
         ("remark", r"PERFORM E'\'--'; INSERT INTO /* audit */ remark (author) VALUES (dejima_origin())"),
@@ -388,6 +390,11 @@ def test_token_can_rename_and_drop_an_unrelated_table(connect, create_tour_trigg
 def test_audit_table_is_protected_regardless_of_quoting(connect, create_tour_trigger, table_name, body):
     create_tour_trigger(table_name, body)
     assert get_result(connect(), f"DROP TABLE {table_name}") == "42501"
+
+
+def test_audit_table_of_a_quoted_function_is_protected(connect, create_tour_trigger):
+    create_tour_trigger("remark", "INSERT INTO remark VALUES (dejima_origin())", '"record-tour"')
+    assert get_result(connect(), "DROP TABLE remark") == "42501"
 
 
 def test_role_can_replace_its_own_trigger_function(connect, create_role):

@@ -10,7 +10,7 @@ from dejima.database.postgresql.sessions.guard import build_forbidden_error, bui
 from dejima.database.postgresql.sessions.names import add_referrers
 from dejima.sql import wire
 
-_REFERENCES_SQL = """(SELECT string_agg(concat(proname, relname), ' ') FROM pg_depend
+_REFERENCES_SQL = """(SELECT string_agg(quote_ident(coalesce(proname, relname)), ' ') FROM pg_depend
     LEFT JOIN pg_proc AS callee ON (callee.tableoid, callee.oid) = (refclassid, refobjid)
     LEFT JOIN pg_class AS relation ON (relation.tableoid, relation.oid) = (refclassid, refobjid)
     WHERE (classid, objid) = (item.tableoid, item.oid))"""
@@ -84,6 +84,8 @@ _NON_TABLE_PATTERN = re.compile(
     re.IGNORECASE | re.DOTALL | re.VERBOSE,
 )
 """Matches comments, fields of NEW and OLD, and INSERT column lists. Groups 1 and 3 may name a table."""
+_QUOTED_NAME_PATTERN = re.compile(r"""(?=(["'])((?:(?!\1).|\1\1){1,63})\1)""", re.DOTALL)
+"""Matches an identifier of PostgreSQL's 63 bytes after any quote, also as a string argument of `format`."""
 
 
 class _Definition(NamedTuple):
@@ -175,9 +177,12 @@ def _keep_table_text(match: re.Match[str]) -> str:
 
 
 def _extract_names(text: str) -> set[str]:
-    """Return the words and quoted identifiers of `text` in lowercase, including those in string literals."""
-    quoted_names = re.findall(r'(?="((?:[^"]|"")+)")', text.lower())
-    return {*re.findall(r"[\w$]+", text.lower()), *(name.replace('""', '"') for name in quoted_names)}
+    """Return the words and quoted names of `text` in lowercase, including those in string literals."""
+    matches = _QUOTED_NAME_PATTERN.findall(text.lower())
+    return {
+        *re.findall(r"[\w$]+", text.lower()),
+        *(name.replace(quote * 2, quote) for quote, name in matches),
+    }
 
 
 def _add_references(names: frozenset[str], references: dict[str, set[str]]) -> frozenset[str]:
