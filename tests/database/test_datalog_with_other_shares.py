@@ -175,3 +175,84 @@ def test_derived_private_table_does_not_hide_a_violation(open_member, define_cab
     for key, expected_code in (1, "rule_rejected"), (2, None):
         changes = [("t", (key,), (key, key, 4), (key, 3, 4))]
         assert get_refusal_code(member, [("map", changes), ("g", changes)]) == expected_code
+
+
+CASCADE_SCHEMA = """CREATE TABLE area (id BIGINT PRIMARY KEY); INSERT INTO area VALUES (1), (2), (5);
+    CREATE TABLE cab (id BIGINT PRIMARY KEY, zone BIGINT REFERENCES area ON UPDATE CASCADE, seats BIGINT);
+    CREATE TABLE permit (id BIGINT PRIMARY KEY REFERENCES area ON UPDATE CASCADE);
+    CREATE TABLE stamp (id BIGINT PRIMARY KEY REFERENCES permit ON UPDATE CASCADE);
+    CREATE TABLE seal (id BIGINT PRIMARY KEY REFERENCES cab ON UPDATE CASCADE);
+    INSERT INTO cab VALUES (1, 1, 4), (2, 2, 4); INSERT INTO permit VALUES (1), (2);
+    INSERT INTO stamp VALUES (1), (2); INSERT INTO seal VALUES (1)"""
+AREA_UPDATE_SQL = "UPDATE area SET id = 9 WHERE id = 1"
+
+
+@pytest.fixture
+def open_with_cascades(open_member, define_cabs, tmp_path):
+    """A function that returns a sender, and a receiver whose share g has the constraint `body`."""
+
+    def open_members(body, other_groups, condition="Z > 0"):
+        view = "SELECT id, zone, seats FROM cab"
+        shares = [define_share(f"{group}.t", "id, zone, seats", view) for group in other_groups]
+        shares.append(define_share("areas.t", "id", "SELECT id FROM area"))
+        sources = " ".join(f"source {name}('ID':int)." for name in ("permit", "stamp", "seal"))
+        return (
+            open_member(
+                CASCADE_SCHEMA,
+                *shares,
+                define_share("g.t", "id, zone, seats", view),
+                url=f"sqlite:///{tmp_path}/sender.db",
+            ),
+            open_member(CASCADE_SCHEMA, *shares, define_cabs("g", f"{sources} _|_ :- {body}.", condition)),
+        )
+
+    return open_members
+
+
+@pytest.mark.parametrize("other_groups", [[], ["map"]], ids=["one_share", "two_shares"])
+@pytest.mark.parametrize(
+    ("body", "statements"),
+    [
+        ("v(_, Z, _), not permit(Z)", [AREA_UPDATE_SQL]),
+        ("v(_, Z, _), not stamp(Z)", [AREA_UPDATE_SQL]),
+        ("v(_, Z, _), not permit(Z), area(Z)", ["UPDATE cab SET seats = 5", AREA_UPDATE_SQL]),
+        (
+            "v(_, Z, _), not permit(Z)",
+            ["UPDATE area SET id = 3 WHERE id = 2", "UPDATE area SET id = 2 WHERE id = 1"],
+        ),
+        ("cab(I, Z, S), permit(Z), not v(I, Z, S)", [AREA_UPDATE_SQL]),
+    ],
+)
+def test_key_update_may_cascade_to_a_private_table(open_with_cascades, body, statements, other_groups):
+    sender, receiver = open_with_cascades(body, other_groups)
+    changes = sender.run_statements(*statements).steps[0].changes
+    for order in (list, reversed):
+        assert get_refusal_code(receiver, order(changes.items())) is None
+
+
+@pytest.mark.parametrize("other_groups", [[], ["map"]], ids=["one_share", "two_shares"])
+@pytest.mark.parametrize(
+    ("body", "statements"),
+    [
+        ("v(_, Z, _), not permit(Z)", [AREA_UPDATE_SQL, "UPDATE cab SET zone = 5 WHERE id = 1"]),
+        (
+            "cab(I, Z, S), permit(Z), not v(I, Z, S)",
+            [AREA_UPDATE_SQL, "UPDATE cab SET seats = 5 WHERE id = 1"],
+        ),
+        ("cab(I, Z, S), stamp(Z), not v(I, Z, S)", [AREA_UPDATE_SQL, "UPDATE cab SET zone = 5 WHERE id = 1"]),
+        ("cab(I, Z, S), area(Z), not v(I, Z, S)", [AREA_UPDATE_SQL, "UPDATE cab SET seats = 5 WHERE id = 1"]),
+        ("cab(I, Z, S), seal(I), not v(I, Z, S)", [AREA_UPDATE_SQL, "UPDATE cab SET id = 7 WHERE id = 1"]),
+    ],
+)
+def test_cascade_does_not_hide_a_violation(open_with_cascades, body, statements, other_groups):
+    sender, receiver = open_with_cascades(body, other_groups)
+    changes = sender.run_statements(*statements).steps[0].changes
+    for order in (list, reversed):
+        assert get_refusal_code(receiver, order(changes.items())) == "rule_rejected"
+
+
+def test_key_update_of_a_joined_table_may_cascade_to_a_private_table(open_with_cascades):
+    sender, receiver = open_with_cascades("v(_, Z, _), not permit(Z)", [], "area(Z)")
+    for zone, expected_code in (9, None), (5, "rule_rejected"):
+        trial = sender.run_statements(AREA_UPDATE_SQL, f"UPDATE cab SET zone = {zone} WHERE id = 1")
+        assert get_refusal_code(receiver, trial.steps[0].changes.items()) == expected_code

@@ -24,7 +24,7 @@ class DatalogShare:
         self._file = share.datalog or ""
         self._table_name = f"{share.group}.{share.table}"
         self._shared_table = shared_table
-        self._dialect = catalog.dialect
+        self._catalog = catalog
         with self._locate_errors():
             self._program = program = load_program(share.datalog_text or read_text(Path(self._file)))
             self._sources = {name: SourceTable(source, catalog) for name, source in program.sources.items()}
@@ -32,7 +32,7 @@ class DatalogShare:
 
     def render_view(self) -> str:
         with self._locate_errors():
-            renderer = ViewRenderer(self._program, self._sources, self._dialect)
+            renderer = ViewRenderer(self._program, self._sources, self._catalog.dialect)
             return renderer.render_predicate(self._program.view.name, self._columns)
 
     def render_constraints(self, table_names: Set[str]) -> list[tuple[int, str]]:
@@ -41,7 +41,7 @@ class DatalogShare:
         names = [name for name in self._sources if name in table_names]
         predicates, renderer = (
             program.find_dependents(names),
-            ViewRenderer(program, self._sources, self._dialect),
+            ViewRenderer(program, self._sources, self._catalog.dialect),
         )
         with self._locate_errors():
             return [
@@ -54,7 +54,12 @@ class DatalogShare:
     def compile_putback(self) -> Putback:
         with self._locate_errors():
             program = DatalogPutback(
-                self._program, self._sources, self._shared_table, self._columns, self._table_name
+                self._program,
+                self._sources,
+                self._shared_table,
+                self._columns,
+                self._table_name,
+                self._catalog,
             )
         return Putback(self._table_name, program=program, updates_keys=True, notes=tuple(self._program.notes))
 

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from dejima.changes import Row
 from dejima.config.model import SharedTable
+from dejima.rules.datalog.cascades import KeyCascades
 from dejima.rules.datalog.implication import is_contradictory
 from dejima.rules.datalog.lookups import Context, TableRead, has_rows
 from dejima.rules.datalog.overlays import (
@@ -34,6 +35,7 @@ from dejima.rules.putbacks.form import (
     create_rejection,
 )
 from dejima.rules.rows import build_getter
+from dejima.sql.catalog import Catalog
 from dejima.transactions import RefusalError
 
 
@@ -84,8 +86,10 @@ class DatalogPutback:
         shared_table: SharedTable,
         view_columns: list[str],
         table_name: str,
+        catalog: Catalog,
     ) -> None:
         self.program = program
+        self._catalog = catalog
         self.view_columns = view_columns
         self._sources = sources
         self._table_name = table_name
@@ -232,7 +236,9 @@ class DatalogPutback:
         if not self._checker:
             return
         rows = {key: row and self._reorder_row(row) for key, row in rows_by_key.items()}
-        changes = {name: base_changes[name] for name in self._sources if name in base_changes}
+        written_tables = {delta.source.name.lower() for delta in self._deltas}
+        cascades = KeyCascades(self._catalog, base_changes, shared_tables - written_tables)
+        changes = {name: cascades.list_later_changes(name) for name in self._sources if name in base_changes}
         row_counts = self._count_rows(changes, execute)
         if rule := self._checker.find_violation(rows, row_counts, shared_columns, shared_tables, execute):
             raise self._create_violation_error(rule)
