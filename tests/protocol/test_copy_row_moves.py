@@ -65,13 +65,27 @@ def test_row_that_moved_between_views_with_different_keys_keeps_its_private_data
     assert scenario.select_rows("b", "SELECT note FROM trip WHERE id = 1") == [("of 1",)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A partial unique index requires --match-keys")
-def test_moved_row_under_a_partial_unique_index_needs_no_operator():
-    index_sql = "CREATE UNIQUE INDEX trip_id ON trip (id) WHERE id IS NOT NULL;"
+def move_row_under_index(condition):
+    index_sql = f"CREATE UNIQUE INDEX trip_id ON trip (id) WHERE {condition};"
     schema = SCHEMA.format("note TEXT, row_id INTEGER PRIMARY KEY") + NOTES_SQL + index_sql
-    scenario, backup = run_statements(MOVE_SQL.format(1), schema=schema)
+    return run_statements(MOVE_SQL.format(1), schema=schema)
+
+
+@pytest.mark.parametrize("condition", ["id IS NOT NULL", '("ID" is not null)'])
+def test_moved_row_under_a_partial_unique_index_needs_no_operator(condition):
+    scenario, backup = move_row_under_index(condition)
 
     result = resynchronize_peer(scenario, backup)
 
     assert scenario.nodes["b"].has_state("ready"), result
     assert scenario.select_rows("b", TRIPS_SQL) == [(1, 2, "of 1"), *INITIAL_TRIPS[1:]]
+
+
+@pytest.mark.parametrize(
+    "condition", ["note IS NOT NULL", "id > 1", "id IS NULL", "id IS NOT NULL AND driver_id = 1"]
+)
+def test_moved_row_that_a_partial_index_may_omit_needs_the_operator(condition):
+    scenario, backup = move_row_under_index(condition)
+
+    assert "--match-keys" in resynchronize_peer(scenario, backup)
+    assert scenario.select_rows("b", TRIPS_SQL) == INITIAL_TRIPS

@@ -11,6 +11,8 @@ from dejima.database.jobs import Procedure, RunTrials
 from dejima.database.scans import ScanRunner
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 from dejima.rules.views.columns import ColumnSources, find_column_sources
+from dejima.sql.catalog import Index
+from dejima.sql.tokens import split_words
 from dejima.transactions import Statement
 
 ViewName = tuple[str, str]
@@ -64,10 +66,10 @@ class BaseRows:
 
     def _has_unique_key(self, view: ViewName) -> bool:
         """Return whether the columns that the key of `view` reads are unique in each of its base tables."""
-        key_columns = self._map_key_indexes(view)
+        key_columns, catalog = self._map_key_indexes(view), self._scans.get_catalog()
         for name, _ in self._sources[view].row_clauses:
-            table = self._scans.get_catalog().tables[name]
-            indexes = (index.columns for index in table.indexes if index.is_unique and not index.where_sql)
+            table = catalog.tables[name]
+            indexes = (index.columns for index in table.indexes if _is_fully_unique(index, catalog.dialect))
             unique_keys = filter(None, (table.primary_key, *indexes))
             if not any(all((name, column) in key_columns for column in key) for key in unique_keys):
                 return False
@@ -138,3 +140,11 @@ class BaseRows:
                     key for index, key in enumerate(batch) if step.refusal or step.results[index].rows
                 )
         return stored_keys
+
+
+def _is_fully_unique(index: Index, dialect: str) -> bool:
+    """Return whether `index` refuses every duplicate. Its condition may omit only NULLs of its columns."""
+    words = [word for word in split_words(index.where_sql or "", dialect) if word not in ("(", ")")]
+    names = words[::5]
+    expected_words = [word for name in names for word in (name, "is", "not", "null", "and")][:-1]
+    return index.is_unique and words == expected_words and set(names) <= set(index.columns)
