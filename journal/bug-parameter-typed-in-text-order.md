@@ -17,5 +17,20 @@ The translated text of a statement with a new copy changes, and so does the fing
 
 **Test.** `tests/api/test_implicit_casts.py::test_first_analyzed_occurrence_types_a_parameter` and the test after it
 
-**Open.** An independent tester (a model), clients, reported that 42P18 as a regression. It stays: SQLite's `->>` can return a number,
-which never equals a text parameter, so rows would be omitted. `test_json_text_is_compared_before_a_text_cast` is an expected failure.
+## The 42P18 for `->>`
+
+**Found by** an independent tester (a model), clients, who reported that cost as a regression.
+
+**Alternative.** Skipping the refusal was not built: SQLite's `->>` can return a number, which never equals a text, so rows would be omitted.
+
+**Fix.** Where the peer would refuse a parameter that has a cast to text elsewhere, `emulation/json_text.py` gives the `->>` operand of `=`
+or `<>` PostgreSQL's value: for a number or a boolean, the JSON text from `->`. The result of `replace` now has the type text.
+
+**Cost.** For those values, the path is evaluated twice per row, and no index on the expression applies. Speed is unmeasured.
+Other comparisons and operands, such as `<`, `IN` or `json_extract`, still get 42P18.
+
+**Open.** If the path is a parameter too, sqlglot gives `->>` the type json, so nothing is refused or rewritten, and a JSON number is missed.
+The new tests found that. No fix was tried: an unknown type would also refuse `data->>$1 = $2` for a string of digits, which works.
+
+**Tests.** Those with `json` or `text_function` in their names, in the same file. `test_later_text_cast_does_not_hide_an_unknown_type`
+now uses `json_extract`, because its `->>` returns the right row.

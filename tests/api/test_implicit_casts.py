@@ -16,7 +16,10 @@ SHARED_SCHEMA = "CREATE TABLE wallet (id INTEGER PRIMARY KEY, cents BIGINT);"
 SCHEMA = """CREATE TABLE ride (id INTEGER PRIMARY KEY, cents BIGINT, seats INTEGER, rate NUMERIC,
     weight DOUBLE PRECISION, active BOOLEAN, note TEXT, started TIMESTAMP, billed_on DATE);
 INSERT INTO ride VALUES (1, 1001, 3, 0.5, 0.5, true, '5', '2024-03-01T10:00:00', '2024-03-01'),
-    (2, 1002, 10, 1.25, 1.25, false, 'b', '2024-03-01T23:00:00', NULL);"""
+    (2, 1002, 10, 1.25, 1.25, false, 'b', '2024-03-01T23:00:00', NULL);
+CREATE TABLE event (id INTEGER PRIMARY KEY, data JSON, note TEXT);
+INSERT INTO event (id, data) VALUES (1, '{"k":"7"}'), (2, '{"k":7}'), (3, '{"k":7.50}'), (4, '{"k":true}'),
+    (5, '{"k":1}'), (6, '{"k":"007"}'), (7, '{"k":null}'), (8, '{"j":{"k":7}}');"""
 GENERATED_SCHEMA = """CREATE TABLE Line (id INTEGER PRIMARY KEY, quantity INTEGER,
     Doubled INTEGER GENERATED ALWAYS AS (quantity * 2) STORED, price REAL, cents INTEGER);"""
 NOON = "2024-03-01T12:00:00"
@@ -192,7 +195,7 @@ def test_other_statements_keep_their_results(urls, sql, value):
 
 
 def test_later_text_cast_does_not_hide_an_unknown_type(urls):
-    sql = "SELECT id FROM ride WHERE json_array(seats) ->> 0 = $1 OR $1::text IS NULL"
+    sql = "SELECT id FROM ride WHERE json_extract(json_array(seats), '$[0]') = $1 OR $1::text IS NULL"
     with pytest.raises(psycopg.errors.IndeterminateDatatype, match=r"write \$1::bigint"):
         fetch_rows(urls[0], sql, ["3"])
 
@@ -216,7 +219,40 @@ def test_default_precision_is_not_a_second_type(urls, operand):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.IndeterminateDatatype, reason="->> has no static type")
 def test_json_text_is_compared_before_a_text_cast(urls):
     sql = "SELECT id FROM ride WHERE json_array(note) ->> 0 = $1 OR $1::text IS NULL"
     assert fetch_rows(urls[0], sql, ["5"]) == [(1,)]
+
+
+@pytest.mark.parametrize("value", ["7", "007", "7.50", "7.5", "true", "1", "x", None])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id FROM event WHERE data->>'k' = $1 OR $1::text IS NULL",
+        "SELECT id FROM event WHERE(data->>'k')<>$1 OR $1=data->'j'->>'k' OR $1::varchar IS NULL",
+        "UPDATE event SET note = $1::text WHERE data ->> 'k' = $1 RETURNING id, note",
+    ],
+)
+def test_json_value_is_compared_as_text_before_a_text_cast(urls, sql, value):
+    assert_equal_results(urls, sql, [value])
+
+
+def test_several_json_values_are_compared_as_text(urls):
+    sql = """SELECT id FROM event WHERE (data->>'k' = $1 OR $1::text IS NULL)
+        AND (data->>'k' <> $2 OR $2::text IS NULL) AND id > $3"""
+    assert_equal_results(urls, sql, ["7", "1", Decimal("1.5")])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="->> with a parameter as its path has type json"
+)
+def test_json_number_at_a_parameter_path_is_compared_as_text(urls):
+    assert_equal_results(
+        urls, "SELECT id FROM event WHERE data->>$1::text = $2 OR $2::text IS NULL", ["k", "7"]
+    )
+
+
+def test_text_function_is_compared_before_a_text_cast(urls):
+    assert_equal_results(
+        urls, "SELECT id FROM ride WHERE replace(note, '-', '') = $1 OR $1::text IS NULL", ["5"]
+    )

@@ -27,6 +27,7 @@ from dejima.api.postgres.emulation.inference import (
     Description,
     find_nested_conditions,
 )
+from dejima.api.postgres.emulation.json_text import rewrite_json_comparisons
 from dejima.api.postgres.emulation.spellings import SPELLED_TYPES
 from dejima.api.postgres.emulation.transaction import Execution, TransactionManager
 from dejima.api.postgres.errors import SqlError
@@ -205,7 +206,6 @@ class PreparedStatement:
         rewritten = Statement(self._rewritten_sql, parameters.copy())
         if self._binder is None:
             return attach_original(rewritten, statement)
-        self._check_untyped_values(parameters, self._binder.ambiguous_names)
         self._check_untyped_divisions(parameters, self._binder.description.untyped_division_parameters)
         types = self._find_converted_types()
         resolve = partial(
@@ -217,12 +217,25 @@ class PreparedStatement:
         has_spellings = any(kind in SPELLED_TYPES for kind in types.values())
         resolved = await transactions.call_reader(resolve) if has_spellings else {}
         converted = self._binder.convert_statement(rewritten, types, resolved)
+        sql = await self._resolve_untyped_values(
+            converted.sql, parameters, self._binder.ambiguous_names, transactions
+        )
+        converted = structs.replace(converted, sql=sql)
         # A stored key's fingerprint has a decimal as it was bound, which depends only on the schema.
         parameters |= {name: converted.parameters[name] for name in types if types[name] == "decimal"}
         return attach_original(converted, statement)
 
-    def _check_untyped_values(self, parameters: dict[str, Any], ambiguous_names: set[str]) -> None:
-        """Refuse a text that may stand for a number or a boolean, where SQLite would compare it as text."""
+    async def _resolve_untyped_values(
+        self,
+        sql: str,
+        parameters: dict[str, Any],
+        ambiguous_names: set[str],
+        transactions: TransactionManager,
+    ) -> str:
+        """Refuse a text that may stand for a number or a boolean, where SQLite would compare it as text.
+
+        If it is cast to text elsewhere and compared with `->>`, return `sql` with that operand as text.
+        """
         for index in self._untyped_indexes:
             name = syntax.get_parameter_name(index)
             if (
@@ -230,7 +243,12 @@ class PreparedStatement:
                 and (text := parameters[name])
                 and (values.NUMBER_PATTERN.fullmatch(text) or text in ("true", "false"))
             ):
-                raise _build_type_error(index, ("bigint", "float8", "boolean", "text"))
+                cast = self.translation.casts.get(index)
+                is_text = cast and TRUNCATING_TYPES.get(cast.oid) in ("text", "varchar")
+                rewrite = partial(rewrite_json_comparisons, sql=sql, name=name)
+                if not (is_text and (sql := await transactions.call_reader(rewrite))):
+                    raise _build_type_error(index, ("bigint", "float8", "boolean", "text"))
+        return sql
 
     def _check_untyped_divisions(self, parameters: dict[str, Any], names: set[str]) -> None:
         """Refuse a whole number if an operand's unknown type decides whether a division truncates."""

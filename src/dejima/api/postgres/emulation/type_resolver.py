@@ -131,6 +131,8 @@ class TypeResolver:
             return self.get_type(node.this)
         if isinstance(node, exp.Count):
             return "bigint"
+        if isinstance(node, exp.Replace):
+            return "text"
         if self._widens_sums and _counts_whole_seconds(node):
             return "bigint"
         if isinstance(node, exp.Anonymous) and node.name.lower() in FUNCTION_TYPES:
