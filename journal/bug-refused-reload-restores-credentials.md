@@ -16,7 +16,10 @@ restore the token.
 which `dejima reconfigure` takes the result of the second reload.
 
 **Cost.** The first reload's credentials and nodes are in effect, but its rules and migration are not installed. The
-status shows the refusal until the next reload. A publication that changes the nodes before then installs the first
-reload's files.
+status shows the refusal until the next reload.
 
 **Test.** `tests/operations/test_reloader.py`
+
+**Regression.** An independent tester (a model), guards, found that a later publication installed the first reload's files, so it
+ran a `migration.sql` that the operator had deleted. The rollback now keeps only that reload's credentials and nodes. Shares,
+groups and migration come from the files that were accepted before it.

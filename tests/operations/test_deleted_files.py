@@ -124,7 +124,6 @@ def test_self_restart_runs_no_deleted_script(start_alliance):
     assert list_note_ids(cluster) == [1, 3]
 
 
-@pytest.mark.xfail(strict=True)
 def test_publication_installs_no_share_of_a_replaced_reload(start_alliance):
     cluster = start_with_notes(start_alliance)
     share, paused_witnesses = cluster.alliance.get_share("a", "ab"), list(cluster.manifest.witnesses)[:2]

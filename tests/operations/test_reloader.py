@@ -1,10 +1,10 @@
 import pytest
 from msgspec import msgpack
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from dejima import certificates
-from dejima.config.launch import WitnessLaunch
-from dejima.config.model import Alliance
+from dejima.config.launch import PeerLaunch, WitnessLaunch
+from dejima.config.model import Alliance, PeerConfig
 from dejima.config.publication import Node, Publication
 from dejima.server.publications import PublicationStore
 from dejima.server.reloads import Reloader
@@ -111,3 +111,37 @@ def test_refusal_restores_the_last_other_files_that_were_in_effect(
     publish_peer("d", 2)
     requests.pop()("")
     assert reloader.get_accepted_launch().alliance.generations["b"] == expected_generation
+
+
+def test_publication_does_not_install_the_migration_of_a_replaced_reload(tmp_path):
+    authority = certificates.create_authority("test")
+    launch = PeerLaunch(
+        **asdict(create_launch(tmp_path, authority)),
+        peer=PeerConfig("a", "peer.toml", ()),
+        database_url="sqlite:///a.db",
+        mirror="none",
+        http_address="",
+        sql_address=None,
+        write_tokens=("revoked",),
+    )
+    reloader, requests = Reloader(launch, PublicationStore(tmp_path)), []
+
+    def stall_request(requested_launch, activate, on_finished):
+        if requests:
+            requests.pop()[1]("newer files replaced these")
+        requests.append((requested_launch, on_finished))
+        activate()
+
+    reloader.install_launch = stall_request
+    reloader.load_initial_files(launch, lambda: None)
+    for script in ("DELETE FROM memo", "invalid"):
+        config = replace(launch.peer, migration_sql=script)
+        reloader.reload_files(replace(launch, peer=config, write_tokens=("new",)))
+    requests.pop()[1]("the migration is invalid")
+    assert reloader.get_active_launch().peer == launch.peer
+
+    content = msgpack.encode(Publication("test", 1, {"c": Node("c:1", 1, "main")}, ""))
+    reloader.adopt_publication(certificates.sign_document(authority, content))
+
+    [(requested_launch, _)] = requests
+    assert (requested_launch.peer, requested_launch.write_tokens) == (launch.peer, ("new",))

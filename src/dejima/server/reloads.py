@@ -163,13 +163,22 @@ class Reloader:
         if not is_latest:
             return
         if self._replaced_reloads:  # No command reports their failure, so their revocations must remain.
-            replaced_launch, self._accepted, _ = self._replaced_reloads[-1]
-            self._accepted_launch = remove_migration(replaced_launch)
+            self._accept_credentials_and_nodes(self._replaced_reloads[-1])
             self._replaced_reloads.clear()
         if self._accepted is not None and self._active is not self._accepted:
             self._active = self._accepted
             self._accepted()
         reload.report(cause)
+
+    def _accept_credentials_and_nodes(self, reload: _Reload) -> None:
+        """`reload` was never installed, so discard its shares, groups and migration."""
+        launch, installed = reload.launch, self._accepted_launch
+        if isinstance(launch, PeerLaunch) and isinstance(installed, PeerLaunch):
+            alliance = replace(launch.alliance, groups=installed.alliance.groups)
+            launch = replace(launch, peer=installed.peer, alliance=alliance)
+        set_active_launch = partial(setattr, self, "_active_launch", launch)
+        self._accepted_launch = launch
+        self._accepted = self._combine_activations(launch, [reload.activation, set_active_launch])
 
     def _prepare_activation(self, launch: Launch) -> Activation:
         running, reloaded = _get_fixed_values(self._launch), _get_fixed_values(launch)
