@@ -58,8 +58,8 @@ def list_note_ids(cluster, node="a"):
 @pytest.mark.parametrize(
     ("later_script", "expected_ids"),
     [
-        pytest.param(None, [1, 3], id="deleted", marks=pytest.mark.xfail(strict=True)),
-        pytest.param("SELECT 1", [1, 3], id="replaced", marks=pytest.mark.xfail(strict=True)),
+        pytest.param(None, [1, 3], id="deleted"),
+        pytest.param("SELECT 1", [1, 3], id="replaced"),
         pytest.param(SCRIPT, [1], id="unchanged"),
     ],
 )
@@ -94,7 +94,7 @@ def start_replicas_with_refused_script(start_alliance):
 
 @pytest.mark.parametrize(
     ("is_deleted", "expected_ids"),
-    [pytest.param(True, [1, 3], marks=pytest.mark.xfail(strict=True)), (False, [1])],
+    [(True, [1, 3]), (False, [1])],
 )
 def test_takeover_runs_a_refused_script_only_if_its_file_has_it(start_alliance, is_deleted, expected_ids):
     cluster, standby = start_replicas_with_refused_script(start_alliance), REPLICAS[1]

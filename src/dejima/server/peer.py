@@ -11,11 +11,14 @@ from random import Random
 
 from dejima.api.certificate import replace_client_key
 from dejima.api.server import ClientApis
+from dejima.config.document import read_text
 from dejima.config.idempotency_secret import read_idempotency_secret
 from dejima.config.launch import Launch, PeerLaunch
+from dejima.config.model import PeerConfig
 from dejima.database.connect import get_dialect, get_sqlite_path
 from dejima.database.managed import ManagedDatabase
 from dejima.errors import ConfigurationError
+from dejima.protocol.membership.installation import get_migration_file
 from dejima.protocol.membership.plan import Files, describe_records
 from dejima.protocol.peer import Peer
 from dejima.protocol.recovery import RecoveredState
@@ -58,6 +61,13 @@ def _select_job_runner(launch: PeerLaunch) -> Callable[..., JobRunner]:
 def get_current_launch(process: NodeProcess) -> PeerLaunch:
     assert isinstance(process.launch, PeerLaunch)
     return process.launch
+
+
+def _is_script_current(config: PeerConfig) -> bool:
+    try:
+        return read_text(Path(get_migration_file(config))) == config.migration_sql
+    except ConfigurationError:
+        return False
 
 
 def _install_files(
@@ -108,6 +118,7 @@ async def start_peer(
     peer = Peer(files, managed_database, scans, recovery.state, secret, Random(), time.time())
     peer.set_trial_concurrency(1 + launch.trial_workers)  # The server runs one job while workers compute.
     peer.discard_when_ready(storage.unlogged_prepared_ids)
+    peer.reconfiguration.set_script_check(_is_script_current)
     path = get_replaced_rows_path(launch.data_directory)
     peer.reconfiguration.resynchronizer.save_rows = lambda rows: append_replaced_rows(
         path, scans.get_catalog(), rows

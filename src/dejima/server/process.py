@@ -23,7 +23,7 @@ from dejima.errors import DejimaError
 from dejima.runtime.gossip import Gossip
 from dejima.runtime.tls import EXPIRY_NOTICE_SECONDS, TlsIdentity
 from dejima.server.publications import PublicationStore
-from dejima.server.reloads import Activation, Reloader, list_repairable_groups, remove_migration
+from dejima.server.reloads import Activation, Reloader, list_repairable_groups
 from dejima.server.restarts import LoadedFiles, read_credentials
 
 EXPIRY_CHECK_SECONDS = 3600
@@ -87,7 +87,7 @@ class NodeProcess:
         return partial(setattr, self, "credentials", read_credentials(launch))
 
     def get_loaded_files(self) -> LoadedFiles:
-        launch = remove_migration(self.reloader.get_active_launch())
+        launch = self.reloader.get_active_launch()
         assert isinstance(launch, PeerLaunch)
         return LoadedFiles(launch, self.credentials)
 

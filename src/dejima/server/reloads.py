@@ -18,13 +18,6 @@ Activation = Callable[[], None]
 logger = logging.getLogger(__name__)
 
 
-def remove_migration(launch: Launch) -> Launch:
-    """Files that are reused from memory must not run a script that the operator may have deleted."""
-    if isinstance(launch, PeerLaunch):
-        return replace(launch, peer=replace(launch.peer, migration_sql=None))
-    return launch
-
-
 class _Reload(NamedTuple):
     launch: Launch
     activation: Activation

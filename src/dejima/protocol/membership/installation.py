@@ -34,6 +34,9 @@ from dejima.protocol.trial_runner import TrialRunner
 
 STALE_READ_CAUSE = "a transaction has changed the rows from which the migration was computed"
 
+_CHANGED_SCRIPT_CAUSE = (
+    "migration.sql was not applied: it was deleted or edited after the peer read it; reconfigure"
+)
 _STRING_PATTERN = re.compile(r"'[^'\n]*'")
 _LOCK_WAIT_TICKS = 25
 _LOCK_RETRY_TICKS = 100
@@ -84,7 +87,7 @@ class InstallationRequest:
     on_finished: Callable[[str], None] = lambda _: None
     """Called once with the cause of the refusal, or "". After a refusal, the caller undoes any activation."""
     reads: tuple[LockSet, int] | None = None
-    """The locks and the position of the reads on which the migration's text depends."""
+    """The locks and the position of the reads on which a client's DDL depends. None for files from disk."""
     is_dry_run: bool = False
     """Only check the witness sets and the migration of `files`, and install nothing."""
     is_activated: bool = False
@@ -118,6 +121,8 @@ class Installer:
         self._is_pending_since_start = False
         self.error = ""
         """Why the latest files are not in use."""
+        self.is_script_current: Callable[[PeerConfig], bool] = lambda _: True
+        """Whether migration.sql still has the `migration_sql` of files that may have been read long ago."""
 
     def install_at_start(self, files: Files, installed: Installed | None) -> Procedure[None]:
         """A database with commits that has no `installed` record leaves the peer fenced, and runs nothing."""
@@ -243,14 +248,16 @@ class Installer:
                 self.activate_request(self.pending)
         elif self.pending.reads and self.pending.reads[0] and self._history.is_stale(*self.pending.reads, {}):
             self._jobs.run_procedure(self._finish_installation(self.pending, STALE_READ_CAUSE))
-        elif self._needs_migration(self.pending.files):
+        elif not self._needs_migration(self.pending.files):
+            self._jobs.run_procedure(self._finish_installation(self.pending))
+        elif self.pending.reads is None and not self.is_script_current(self.pending.files.config):
+            self._jobs.run_procedure(self._finish_installation(self.pending, _CHANGED_SCRIPT_CAUSE))
+        else:
             self.pending.is_started = True
             self._migrating, self._runner.is_paused = self.pending, True
             self._check = self._tracker.scans.start_migration_check(
                 *self.pending.files, self._list_views(self.pending.files)
             )
-        else:
-            self._jobs.run_procedure(self._finish_installation(self.pending))
 
     def _load_checker(self, files: Files) -> bool:
         """Check an empty script first, so that writes do not wait for the checking process to start."""

@@ -5,6 +5,7 @@ from functools import partial
 from random import Random
 from typing import Any
 
+from dejima.config.model import PeerConfig
 from dejima.database.interface import Commit, Step, StepResult
 from dejima.database.jobs import Procedure, ReserveKeys
 from dejima.protocol import messages
@@ -177,6 +178,10 @@ class Reconfiguration:
             self._roster.listed_peers = request.files.alliance.peers.keys()
         self.is_active = True
         self._activate_if_stalled()
+
+    def set_script_check(self, is_script_current: Callable[[PeerConfig], bool]) -> None:
+        """Refuse the files with a new migration for which `is_script_current` returns False."""
+        self._installer.is_script_current = is_script_current
 
     def allow_repairs(self, groups: Container[str]) -> None:
         """Let the current installation turn a first start of `groups` with differing copies into a join."""
