@@ -21,5 +21,5 @@ status shows the refusal until the next reload.
 **Test.** `tests/operations/test_reloader.py`
 
 **Regression.** An independent tester (a model), guards, found that a later publication installed the first reload's files, so it
-ran a `migration.sql` that the operator had deleted. The rollback now keeps only that reload's credentials and nodes. Shares,
-groups and migration come from the files that were accepted before it.
+ran a `migration.sql` that the operator had deleted, or proposed a view that the operator had restored. The rollback now keeps only that reload's credentials and nodes. Shares,
+groups and migration come from the files that were accepted before it. `tests/operations/test_deleted_files.py` shows it on real processes.

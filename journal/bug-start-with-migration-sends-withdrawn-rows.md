@@ -8,13 +8,22 @@
 with the proposed views, which did not exist yet. Writes ran until the migration took the peer lock.
 
 **Fix.** Until that installation ends, the member sends no change of its own to a group whose views its files edit, or from which they
-remove a member. If the migration is refused, the recorded files stay in effect, as after any refused reload.
+remove a member.
 
 **Cost.** Until the migration has run, such writes are `unavailable` even if the new view shares them too.
 
 **Test.** `test_start_with_a_new_migration_sends_no_withdrawn_row` in `tests/operations/test_pending_changes.py`
 
-**Still open.** An independent tester (a model), starts, found that a refused migration at a start ends a withdrawal, on SQLite and
-PostgreSQL. A write that got `share_withdrawn` commits after the restart and reaches the partner. By the tester's reading, the installation
-clears `_is_pending_since_start` on an error too, so the recorded views stay in use. No fix was attempted.
-`test_start_with_a_refused_migration_sends_no_withdrawn_row` is a strict xfail.
+**After a refusal.** An independent tester (a model), starts, found that a refused migration at a start ended a withdrawal, on SQLite and
+PostgreSQL: a write that got `share_withdrawn` committed after the restart and reached the partner. The installer forgot the start's files on
+an error too. It now keeps them until other files from disk are installed. A refused reload, a dry run and DDL on the SQL port do not count.
+The first attempt changed only the installer, and the test still failed: the tracker, which checks withdrawals, is disabled while no change
+is active. The start's files now keep it enabled.
+
+The cost is that the edited groups stay `unavailable` for such writes until a reload succeeds, and that the peer runs without speculation
+meanwhile, as during any pending change. Unmeasured.
+
+Tests: `test_start_with_a_refused_migration_sends_no_withdrawn_row` and `test_withdrawal_of_a_refused_start_lasts_until_a_reload_succeeds`.
+
+**From reading, not reproduced.** Two other paths fall back to the recorded shares without keeping a withdrawal: a promoted standby whose
+rules no longer compile, and a reload whose migration has committed when its other files are refused.

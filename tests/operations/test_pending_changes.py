@@ -113,9 +113,6 @@ def test_start_with_a_new_migration_sends_no_withdrawn_row(start_alliance):
     cluster.commit_when_available("a", INCREMENT)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a refused migration reactivates the recorded views"
-)
 def test_start_with_a_refused_migration_sends_no_withdrawn_row(start_alliance):
     cluster = start_alliance(create_note_alliance("ab"), deployed=True)
     cluster.alliance.get_share("a", "ab")["view"] = f"{ITEM_VIEW} WHERE id < 5"
@@ -131,6 +128,38 @@ def test_start_with_a_refused_migration_sends_no_withdrawn_row(start_alliance):
     cluster.submit_transaction("a", "UPDATE item SET value = 7 WHERE id = 8")
 
     assert cluster.query_rows("b", "SELECT value FROM item WHERE id = 8") == [(0,)]
+
+
+@pytest.mark.parametrize("restores_view", [False, True])
+def test_withdrawal_of_a_refused_start_lasts_until_a_reload_succeeds(
+    start_alliance, postgresql_url, restores_view
+):
+    cluster = start_alliance(create_note_alliance("ab", database=postgresql_url), deployed=True)
+    share, script_file = cluster.alliance.get_share("a", "ab"), cluster.directory / "a/peers/a/migration.sql"
+    share["view"] = f"{ITEM_VIEW} WHERE id < 5"
+    cluster.write_configuration("a")
+    script_file.write_text("CREATE INDEX note_index ON note (typo)")
+    crash_node(cluster, "a")
+    with pytest.raises(DejimaError, match="typo"):
+        wait_until_in_effect(cluster, "a")
+    cluster.commit_when_available("b", INCREMENT)
+
+    def get_code():
+        outcome = cluster.submit_transaction("a", "UPDATE item SET value = 7 WHERE id = 8")
+        return outcome["error"]["code"] if "error" in outcome else outcome["status"]
+
+    assert cluster.reload_node("a") == "reload_failed"
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
+        connection.execute("ALTER TABLE note ADD COLUMN size INT")
+    assert get_code() == "share_withdrawn"
+
+    script_file.unlink()
+    if restores_view:
+        share["view"] = ITEM_VIEW
+    install_files(cluster, "a")
+
+    cluster.commit_when_available("a", INCREMENT)
+    assert get_code() == ("committed" if restores_view else "share_withdrawn")
 
 
 @pytest.mark.parametrize("is_postgresql", [False, True])

@@ -118,7 +118,7 @@ class Installer:
         self._is_checker_loaded = False
         self._migrating: InstallationRequest | None = None
         self.pending: InstallationRequest | None = None
-        self._is_pending_since_start = False
+        self._uninstalled_start_files: Files | None = None
         self.error = ""
         """Why the latest files are not in use."""
         self.is_script_current: Callable[[PeerConfig], bool] = lambda _: True
@@ -133,7 +133,7 @@ class Installer:
         is_new_log = not self.record.home_sets
         self._record_nodes(files.alliance)
         if self._needs_migration(files):
-            self.pending, self._is_pending_since_start = InstallationRequest(files), True
+            self.pending, self._uninstalled_start_files = InstallationRequest(files), files
             if not is_new_log:  # A resynchronization has no records, and needs its shares before the script.
                 files = plan.describe_records(self._groups.records, files)
         yield from self._log_partitions()  # A detached partition may become a managed table.
@@ -141,8 +141,8 @@ class Installer:
         self._outbox.log(self.record)
 
     def get_uninstalled_start_files(self) -> Files | None:
-        """Return the files of a start whose migration has yet to run. The recorded shares are in use."""
-        return self.pending.files if self.pending and self._is_pending_since_start else None
+        """Return the files of a start whose migration is pending or refused. The recorded shares apply."""
+        return self._uninstalled_start_files
 
     def _log_partitions(self) -> Procedure[str]:
         """Return why direct changes remain unlogged, or "". No transaction may hold a lock."""
@@ -163,7 +163,7 @@ class Installer:
         self._outbox.log(self.record)
         self.error, self._lock_tick = "", self._clock.tick
         if files == self.files and not (self.pending or self._needs_migration(files)):
-            self.activate_request(request)
+            self._accept_request(request)
             self._on_installed()
             return request.on_finished("")
         if self.pending is not None and not self.pending.is_started:
@@ -190,6 +190,12 @@ class Installer:
         if not request.is_activated:
             request.is_activated = True
             request.activate()
+
+    def _accept_request(self, request: InstallationRequest) -> None:
+        """A dry run and a client's DDL keep the installed shares, so they do not replace a start's files."""
+        if request.reads is None and not request.is_dry_run:
+            self._uninstalled_start_files = None
+        self.activate_request(request)
 
     def install_files(
         self, files: Files, new_stage: Stage = Stage.JOINING, *, is_serving: bool = True
@@ -279,10 +285,9 @@ class Installer:
                     self.files = plan.describe_records(self._groups.records, self.files)
                 yield from self.reinstall_files()
         if not error:
-            self.activate_request(request)
+            self._accept_request(request)
         if self.pending is request:
             self.pending, self.error = None, self.error if request.is_dry_run else error
-            self._is_pending_since_start = False
         if self._empty_check is not None:
             self._empty_check.close()
         self._migrating = self._empty_check = None

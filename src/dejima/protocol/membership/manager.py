@@ -284,7 +284,11 @@ class Reconfiguration:
         copies = [proposal.copy for proposal in self.proposals.values() if proposal.copy]
         tracker.retain_copies(copies + self._source.list_copies())
         self.is_active = bool(
-            self.proposals or self._switches.running or self._source.sessions or self._installer.pending
+            self.proposals
+            or self._switches.running
+            or self._source.sessions
+            or self._installer.pending
+            or self._installer.get_uninstalled_start_files()
         )
         tracker.is_enabled = self.is_active
 
