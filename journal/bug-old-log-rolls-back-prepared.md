@@ -7,14 +7,16 @@ database's position, rolled the transaction back, and was then fenced. The compl
 
 **Cause.** Such a log has no gap. Only other nodes can tell that it is stale, and the rollback preceded their answers.
 
-**Fix.** If the log ends at the database's position and has no undecided vote, the rollback waits until the peer is ready.
+**Fix.** If the log ends at the database's position, the rollback waits until the peer is ready. With an undecided vote, it waits
+only until the witnesses have approved the start. That vote's apply precedes readiness, and would wait forever for an aborted
+transaction's locks. A peer accepts no decision before the approval.
 
 **Cost.** An aborted transaction keeps its locks until then. A start that also changes the managed tables is refused until the peer has
 run with its previous files, as for an undecided transaction. The time is unmeasured.
 
-**Open.** The rollback stays immediate if the log has an undecided vote or, from reading, a commit to replay. That apply precedes
-readiness, and would wait forever for an aborted transaction's locks (`test_restart_rolls_back_an_aborted_transaction_before_it_replays`).
-So the peer does not resolve the transaction as the alliance decided. `test_old_log_with_an_undecided_vote_keeps_a_prepared_transaction`
-is an expected failure.
+**Open.** From reading, the rollback stays immediate if the log has a commit to replay. The replay precedes any message, and would wait
+for those locks (`test_restart_rolls_back_an_aborted_transaction_before_it_replays`). A loss needs a server that prepared a transaction
+before it applied an earlier commit, and a copy of the log that ends between the records of the two.
 
-**Test.** `test_start_with_an_old_log_keeps_a_prepared_transaction`
+**Tests.** `test_start_with_an_old_log_keeps_a_prepared_transaction`, `test_old_log_with_an_undecided_vote_keeps_a_prepared_transaction`
+and `test_unlogged_transaction_does_not_block_the_apply_of_a_recovered_vote`

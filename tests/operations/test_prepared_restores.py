@@ -149,9 +149,25 @@ def test_start_with_a_complete_log_rolls_back_an_unlogged_transaction(start_alli
     assert cluster.query_database("a", f"{PREPARED_QUERY} WHERE database = current_database()") == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="with an undecided vote, the rollback precedes the log's check"
-)
+def test_unlogged_transaction_does_not_block_the_apply_of_a_recovered_vote(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab", database="postgresql", managed_tables="all"))
+    url = find_peer_launch(cluster.directory, "a").database_url
+    for witness in cluster.manifest.witnesses:
+        cluster.pause_node(witness)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(cluster.commit_transaction, "b", "UPDATE item SET value = 7 WHERE id = 1")
+        wait_until(lambda: cluster.get_status("a")["undecided_attempts"])
+        cluster.commit_transaction("a", "INSERT INTO note VALUES (1)")  # Also syncs the vote.
+        cluster.kill_node("a")
+        prepare_marker(url, "aborted", "SELECT FROM item FOR UPDATE")
+        for witness in cluster.manifest.witnesses:
+            cluster.resume_node(witness)
+        cluster.start_node("a")
+
+    cluster.commit_when_available("b", UPDATE_ITEM)
+    assert cluster.query_database("a", f"{PREPARED_QUERY} WHERE database = current_database()") == []
+
+
 def test_old_log_with_an_undecided_vote_keeps_a_prepared_transaction(servers, start_alliance, tmp_path):  # noqa: F811
     restored, source, url = servers
     cluster = start_alliance(create_note_alliance("ab", database=url, mirror="none", exempt_tables=["note"]))

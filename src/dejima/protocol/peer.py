@@ -55,6 +55,12 @@ class Peer(PeerAssembly):
         """Roll back prepared transactions without a log record, once the log is known to be complete."""
         self._unlogged_prepared_ids += transaction_ids
 
+    def _should_discard_unlogged(self) -> bool:
+        """Readiness requires the apply of the recovered votes, which may wait for the transactions' locks."""
+        fencing = self._fencing
+        has_checked_votes = fencing.is_registered and bool(fencing.unresolved) and not fencing.fence_reason
+        return has_checked_votes or self.is_ready()
+
     def submit_server_check(self) -> None:
         """Emit a `CheckServer` job, unless one is running."""
         if not (self._is_checking_server or self._runner.is_paused):
@@ -136,7 +142,7 @@ class Peer(PeerAssembly):
             self._vouching.send_heartbeats()
         if self._clock.run_timers():
             self._run_until_idle()
-        while self._unlogged_prepared_ids and self.is_ready():
+        while self._unlogged_prepared_ids and self._should_discard_unlogged():
             self._jobs.submit_job(DiscardPrepared(self._unlogged_prepared_ids.pop()), lambda _: None)
         if self.reconfiguration.is_active:
             self.reconfiguration.advance_changes()

@@ -238,8 +238,8 @@ class PeerStorage:
                     state = recover_state(read_current_records(self.local))
                     if _is_log_incomplete(state, database.position):
                         transaction_ids.clear()
-                    elif state.position == database.position and not state.prepared:
-                        # No apply precedes the end of the start, so their locks can stay until then.
+                    elif state.position == database.position:
+                        # No apply precedes the check of the log, so their locks can stay until then.
                         self.unlogged_prepared_ids = transaction_ids
                 if self._ends_other_writers and not transaction_ids <= self._unknown_prepared_ids:
                     self._unknown_prepared_ids = transaction_ids
