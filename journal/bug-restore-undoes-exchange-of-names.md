@@ -11,7 +11,7 @@ partitions.
 
 **Fix.** A PostgreSQL table whose triggers capture it under another name gets an image in the log. Defaults, and a
 partition's own constraints and triggers, are compared like other definitions. A column that is dropped and added again with
-the same type and default, as the last one, still leaves no trace.
+the same type and default, as the last one, has [its own fix](bug-restore-undoes-replaced-column.md).
 
 **Follow-up.** An independent tester (a model), keys and restores, found two gaps. A new partition with a former one's name stopped the
 replay; a partition is now identified by its name and its bound. And the replay exchanged only the rows, so views,

@@ -16,6 +16,6 @@ have, gains one kind of definition.
 **Tests.** `tests/operations/test_restored_offline_ddl.py`, and `test_restore_creates_the_trigger_of_a_new_partition` in
 `tests/operations/test_restored_partitions.py`
 
-**Open.** The replaced column, whose test is expected to fail. No fix was built. Column numbers in the header would show the change, but
-`pg_dump` renumbers columns, so they cannot show whether a restored database has it. Logging the table whole at that start is untried.
-A renamed label also goes unnoticed if the same DDL adds the old name again in its old order.
+The replaced column has [its own fix](bug-restore-undoes-replaced-column.md).
+
+**Open.** A renamed label goes unnoticed if the same DDL adds the old name again in its old order.

@@ -21,6 +21,7 @@ NEW_PARTITION = "CREATE TABLE p1 PARTITION OF trip FOR VALUES FROM (10) TO (20);
 DISABLE = "ALTER TABLE {} DISABLE TRIGGER skip;"
 TRIGGERS_QUERY = """SELECT tgrelid::regclass::text, tgname, tgenabled FROM pg_trigger
 WHERE tgname ~ '^skip' ORDER BY 1, 2"""
+REPLACE_COLUMN = "ALTER TABLE ride DROP remark; ALTER TABLE ride ADD remark text"
 INSERT = "INSERT INTO ride (id) VALUES (2)"
 QUERY = "SELECT ride::text FROM ride ORDER BY id"
 
@@ -37,11 +38,7 @@ def cluster(start_alliance):
     [
         pytest.param(RENAME, id="renamed_label"),
         pytest.param(EXCHANGE, id="exchanged_labels"),
-        pytest.param(
-            "ALTER TABLE ride DROP remark; ALTER TABLE ride ADD remark text",
-            id="replaced_column",
-            marks=pytest.mark.xfail(strict=True, reason="the log identifies a column by its name and type"),
-        ),
+        pytest.param(REPLACE_COLUMN, id="replaced_column"),
     ],
 )
 def test_replay_stops_until_offline_ddl_is_repeated(cluster, tmp_path, sql):
@@ -150,3 +147,49 @@ def test_migration_that_disables_a_trigger_needs_no_operator(cluster, tmp_path, 
         database.restore_copy(dump)
         cluster.start_node("a")
         assert cluster.query_database("a", TRIGGERS_QUERY) == expected_rows
+
+
+def test_replay_stops_at_a_replaced_column_unless_the_dump_has_it(cluster, tmp_path):
+    execute_offline(cluster, "ALTER TABLE trip ADD at timestamptz")
+    cluster.commit_when_available("a", "INSERT INTO trip VALUES (1, '2020-01-01')")
+    database = list_storage_parts(cluster, "a")["database"]
+    cluster.stop_node("a")
+    earlier_dump = database.save_copy(tmp_path / "earlier")
+    sql = "ALTER TABLE trip DROP at; ALTER TABLE trip ADD at timestamptz DEFAULT '2021-01-01 00:00+00'"
+    with cluster.connect_database("a") as direct:
+        direct.execute(sql)
+    dumps = [database.save_copy(tmp_path / "before_start")]
+    cluster.start_node("a")
+    execute_offline(cluster, "CREATE UNIQUE INDEX ON ride (id, state)")  # No commit follows the first header.
+    cluster.commit_when_available("a", "INSERT INTO trip VALUES (2, '2022-01-01')")
+    dumps.append(database.save_copy(tmp_path / "later"))
+    cluster.stop_node("a")
+    expected_rows = cluster.query_database("a", "TABLE trip ORDER BY id")
+
+    for dump in (earlier_dump, *dumps):
+        database.restore_copy(dump)
+        with cluster.connect_database("a") as direct:
+            direct.execute("CREATE UNIQUE INDEX IF NOT EXISTS ride_id_state_idx ON ride (id, state)")
+        if dump is earlier_dump:
+            with pytest.raises(DejimaError, match=r"drop column at of table trip, .* '2021-01-01"):
+                cluster.start_node("a")
+            with cluster.connect_database("a") as direct:
+                direct.execute(sql)
+        cluster.start_node("a")
+        cluster.stop_node("a")
+        assert cluster.query_database("a", "TABLE trip ORDER BY id") == expected_rows
+
+
+def test_migration_that_replaces_a_column_needs_no_operator(cluster, tmp_path):
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    (cluster.directory / "peers/a/migration.sql").write_text(REPLACE_COLUMN)
+    run_command("reconfigure", cluster.directory).check_returncode()
+    cluster.commit_when_available("a", "UPDATE ride SET remark = 'new'")
+    execute_offline(cluster, "SELECT")
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    cluster.start_node("a")
+
+    assert cluster.query_rows("a", "SELECT remark FROM ride") == [("new",)]

@@ -313,8 +313,9 @@ class PeerStorage:
                 tables = list_altered_tables(state.header.table_versions, self._table_versions)
                 positions = self.history.schema_positions | dict.fromkeys(tables, state.position)
                 self.history = replace(self.history, schema_positions=positions)
-            old_names = state.header.table_versions if state.header else ()
-            self.history = record_definitions(self.history, database, old_names, self._table_versions)
+            old_versions, versions = state.header.table_versions if state.header else {}, self._table_versions
+            unaltered_names = {name for name, _ in old_versions.items() & versions.items()}
+            self.history = record_definitions(self.history, database, old_versions, versions, unaltered_names)
             if self._database_path is None:
                 from dejima.database.postgresql.server_selection import record_server
 

@@ -34,12 +34,19 @@ class _SupportsViewChanges(Protocol):
 
 
 def record_definitions(
-    history: TimelineHistory, database: CommitStore, old_names: Collection[str], new_names: Collection[str]
+    history: TimelineHistory,
+    database: CommitStore,
+    old_names: Collection[str],
+    new_names: Collection[str],
+    unaltered_names: Collection[str] = (),
 ) -> TimelineHistory:
-    """Add the definitions of `database`. The names are the logged tables before and after the change."""
+    """Add the definitions of `database`. The names are the logged tables before and after the change.
+
+    Only a start passes `unaltered_names`, the tables whose columns have the same names and types as before.
+    """
     old, adapter = _decode_definitions(history), _get_postgresql_adapter(database)
     new: Definitions = (
-        adapter.schema.select_logged_definitions(new_names)
+        _collect_postgresql_definitions(adapter, old, new_names, unaltered_names, history.definitions_version)
         if adapter
         else _collect_sqlite_definitions(database, old, old_names, new_names)
     )
@@ -53,6 +60,22 @@ def _get_postgresql_adapter(database: CommitStore) -> "PostgresqlDatabase | None
     if isinstance(database, ManagedDatabase) and database.adapter.get_catalog().dialect == "postgres":
         return cast("PostgresqlDatabase", database.adapter)
     return None
+
+
+def _collect_postgresql_definitions(
+    adapter: "PostgresqlDatabase",
+    old: Definitions,
+    names: Collection[str],
+    unaltered_names: Collection[str],
+    version: int,
+) -> Definitions:
+    from dejima.database.postgresql.replaced_columns import read_replacements, select_replacements
+
+    new = {**adapter.schema.select_logged_definitions(names), **select_replacements(old, names)}
+    if tables := [table for name, table in adapter.schema.tables.items() if name in unaltered_names]:
+        with adapter.store.connection.open_session() as session:
+            new |= read_replacements(session, tables, old, new, version)
+    return new
 
 
 def _collect_sqlite_definitions(

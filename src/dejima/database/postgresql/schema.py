@@ -23,6 +23,7 @@ from dejima.database.postgresql.definitions import (
 from dejima.database.postgresql.enum_labels import list_missing_label_renames, read_labels
 from dejima.database.postgresql.functions import AccessGraph
 from dejima.database.postgresql.origin import KEY_LENGTH, read_origin_readers
+from dejima.database.postgresql.replaced_columns import list_missing_replacements, read_column_counts
 from dejima.database.postgresql.table_identities import list_missing_renames, read_identities
 from dejima.database.postgresql.tables import StoredTable
 from dejima.database.table_selection import (
@@ -106,6 +107,7 @@ class MemberSchema:
         keys = partition_names | names
         self.definitions = read_definitions(session, keys)
         self._identities = read_identities(session, {oid: each.name for oid, each in roots.items()})
+        self._column_counts = read_column_counts(session, {oid: each.name for oid, each in roots.items()})
         self._enum_labels = read_labels(session, roots)
         self._root_sql_names = {keys[each.oid]: roots[each.root].sql_name for each in self.guarded_relations}
         deferrable = ", ".join(row.sql_name for oid in roots for row in constraints[oid] if row.condeferrable)
@@ -139,7 +141,7 @@ class MemberSchema:
         omitted = set(self._names.values()).difference(logged_tables)
         omitted.update(VIEW_PREFIX + name for name in self._views.keys() - self.shared_names)
         definitions = {key: statements for key, statements in self.definitions.items() if key not in omitted}
-        definitions |= self._enum_labels
+        definitions |= self._enum_labels | self._column_counts
         return definitions | self._identities  # A renamed table is not logged until its image is.
 
     def list_missing_changes(self, connection: Connection, old: Definitions, new: Definitions) -> list[str]:
@@ -152,7 +154,11 @@ class MemberSchema:
         renames = list(list_missing_renames(self._identities, old, new))
         renames += list_missing_label_renames(self._enum_labels, old, new)
         # Before the renames, the other instructions would compare different tables or labels.
-        return renames or list(list_instructions(self.definitions, old, new, fetch_variants))
+        if renames:
+            return renames
+        with connection.open_session() as session:
+            replacements = list(list_missing_replacements(session, self.tables.values(), old, new))
+        return [*replacements, *list_instructions(self.definitions, old, new, fetch_variants)]
 
     def _find_view_relations(self, view_queries: list[str]) -> set[str]:
         found: set[str] = set()
