@@ -80,3 +80,7 @@ A reviewer (a model) read the process tests for dependencies on timing. No asser
 | The two callers of `wait_until_results_expired` | After a sleep of 2 s, an empty table could mean "not indexed yet" instead of "expired" | Reading | the last batch is indexed |
 
 The first two pass with those delays.
+
+`test_restore_adds_no_row_to_a_detached_partition`, a strict xfail, passed if the peer's periodic check logged the `DETACH` before the
+write was decided. A delay of 1.6 s after each direct DDL statement showed that, and affected none of 35 other tests of restores and
+feeds. The test now holds a row lock that the check needs, and fails at its last assertion with and without the delay.

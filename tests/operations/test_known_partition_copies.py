@@ -4,6 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from dejima.database.postgresql.partition_images import _LAST_IMAGE_ID
+from dejima.database.postgresql.partition_layouts import SET_METADATA_SQL
 from tests.operations.test_restored_partitions import start_member  # noqa: F401
 from tests.support.clusters import wait_until
 
@@ -13,10 +15,17 @@ def test_restore_adds_no_row_to_a_detached_partition(start_member):  # noqa: F81
     cluster, check_restore = start_member()
     for witness in cluster.manifest.witnesses:
         cluster.pause_node(witness)
-    with ThreadPoolExecutor() as executor, cluster.connect_database("a") as direct:
+    with (
+        ThreadPoolExecutor() as executor,
+        cluster.connect_database("a") as direct,
+        cluster.connect_database("a") as lock_holder,
+        lock_holder.transaction(force_rollback=True),
+    ):
         statements = "INSERT INTO trip VALUES (12, 0)", "INSERT INTO item (id) VALUES (12)"
         write = executor.submit(cluster.commit_transaction, "a", *statements)
         wait_until(lambda: cluster.get_status("b")["undecided_attempts"])
+        # Without this row lock, a periodic check could log the DETACH before the write is decided.
+        lock_holder.execute(SET_METADATA_SQL, (_LAST_IMAGE_ID, b""))
         direct.execute("ALTER TABLE trip DETACH PARTITION trip_1")
         for witness in cluster.manifest.witnesses:
             cluster.resume_node(witness)
