@@ -211,10 +211,12 @@ class StandbyStore:
         self._thread.join(UNBLOCK_INTERVAL_SECONDS)
         while self._path is None and self._thread.is_alive():
             from dejima.database.postgresql.connection import Connection
+            from dejima.database.postgresql.prepared import cancel_waiting_ddl
             from dejima.database.postgresql.takeover import end_blocking_writers
 
             with suppress(StorageError), closing(Connection(self._get_launch().database_url)) as connection:
                 end_blocking_writers(connection)
+                cancel_waiting_ddl(connection)
             self._thread.join(UNBLOCK_INTERVAL_SECONDS)
 
     def stop_following(self) -> LogFollower | None:

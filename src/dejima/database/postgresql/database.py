@@ -27,6 +27,7 @@ from dejima.database.postgresql.errors import ServerError, translate_error
 from dejima.database.postgresql.lock_timeouts import execute_with_lock_timeout, is_lock_timeout
 from dejima.database.postgresql.pinned_url import PinnedUrl
 from dejima.database.postgresql.pool import MAX_CONNECTION_COUNT, RunnerPool
+from dejima.database.postgresql.prepared import cancel_waiting_ddl
 from dejima.database.postgresql.prerequisites import list_server_errors
 from dejima.database.postgresql.queries import COMMITS_TABLE, RESULTS_TABLE
 from dejima.database.postgresql.requests import RequestRunner
@@ -123,6 +124,7 @@ class PostgresqlDatabase(Engine):
             takeover.end_other_writers(self.store.connection, self.pool.list_backend_pids())
             if self.has_current_schema():
                 installation.lock_database(self.store.connection)
+                cancel_waiting_ddl(self.store.connection)
                 with self.store.connection.open_session() as session:
                     installation.install_objects(session, self.schema, self._config.name)
                 self.store.load_state()
@@ -390,6 +392,7 @@ def _read_schema(connection: Connection, config: PeerConfig) -> MemberSchema:
 
 def _install_schema(url: str, connection: Connection, config: PeerConfig) -> MemberSchema:
     installation.lock_database(connection)
+    cancel_waiting_ddl(connection)
     with connection.open_session() as session:
         installation.create_schema(session, PinnedUrl.from_server(url, connection.server), config)
         schema = MemberSchema(session, config)

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Container, Iterable
 
 from dejima.database.postgresql.connection import Connection, Session, build_call
+from dejima.database.postgresql.errors import ServerError, describe_cause
 from dejima.database.postgresql.queries import OWN_SCHEMA
 from dejima.errors import DejimaError, LogGapError
 from dejima.sql.text import quote_text
@@ -33,6 +34,14 @@ BLOCKING_LOCK_SQL = """SELECT relation::regclass FROM pg_catalog.pg_locks WHERE 
         AND EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = relation AND relpersistence <> 't'))
 LIMIT 1"""
 """Returns a relation whose lock would keep a restarted peer from reading views or compiling rules."""
+_WAITING_DDL_SQL = f"""WITH locks AS MATERIALIZED (SELECT * FROM pg_catalog.pg_locks)
+SELECT DISTINCT waiter.pid FROM ({_PREPARED_SQL}) AS own
+JOIN pg_catalog.pg_prepared_xacts AS prepared USING (gid)
+JOIN locks AS owner ON owner.transactionid = prepared.transaction AND owner.pid IS NULL
+JOIN locks AS held ON held.virtualtransaction = owner.virtualtransaction AND held.pid IS NULL
+JOIN locks AS waiter ON (waiter.database, waiter.relation) = (held.database, held.relation)
+WHERE NOT waiter.granted AND waiter.locktype = 'relation' AND 0 = ANY (pg_blocking_pids(waiter.pid))"""
+"""`pg_blocking_pids` reports a prepared transaction as process 0."""
 _CONSENT_SQL = f"SELECT 1 FROM {OWN_SCHEMA}.metadata WHERE name = 'accepts_partial_commits'"
 """The operator inserts this row. See docs/managed-tables.md."""
 _MAX_DISCARDED_COUNT = 4096
@@ -58,6 +67,17 @@ def check_resolved(connection: Connection, transaction_ids: Container[str]) -> N
             f"transactions {identifiers} are still prepared and may have committed: start the peer with its "
             "complete log, or restore a later state of the server. To roll them back, pass --discard-log."
         )
+
+
+def cancel_waiting_ddl(connection: Connection) -> None:
+    """Only a started peer resolves its prepared transactions, and a start would queue behind this DDL."""
+    for (pid,) in connection.fetch_rows(_WAITING_DDL_SQL):
+        try:
+            connection.fetch_rows("SELECT pg_cancel_backend($1)", pid)
+            logger.warning("waiting_ddl_canceled", extra={"backend_pid": pid})
+        except ServerError as error:
+            cause = f"cancel backend {pid}, which waits for a prepared transaction: {describe_cause(error)}"
+            logger.warning("start_blocked", extra={"cause": cause})
 
 
 def has_prepared_transaction(session: Session) -> bool:
