@@ -256,3 +256,29 @@ def test_text_function_is_compared_before_a_text_cast(urls):
     assert_equal_results(
         urls, "SELECT id FROM ride WHERE replace(note, '-', '') = $1 OR $1::text IS NULL", ["5"]
     )
+
+
+@pytest.mark.xfail(strict=True, reason="Execute without Describe selects the result types from the rows")
+@pytest.mark.parametrize(
+    ("sql", "parameters"),
+    [
+        ("SELECT id, seats FROM ride ORDER BY id", []),
+        ("SELECT coalesce(nullif(weight, weight), 5) FROM ride", []),
+        ("SELECT sum(rate * 4), max(started) FROM ride WHERE seats > $1", [0]),
+        ("INSERT INTO ride (id) VALUES (3) RETURNING id", []),
+        ("UPDATE ride SET seats = $1::int WHERE id = 1 RETURNING seats", [4]),
+    ],
+)
+def test_asyncpg_without_a_statement_cache_reads_the_described_types(urls, sql, parameters):
+    """It describes the unnamed statement, parses it again, and executes it without Describe."""
+
+    async def fetch_results(url):
+        connection = await asyncpg.connect(url, statement_cache_size=0)
+        try:
+            await connection.execute("BEGIN")
+            return list(map(tuple, await connection.fetch(sql, *parameters)))
+        finally:
+            await connection.close()
+
+    actual, expected = (asyncio.run(fetch_results(url)) for url in urls)
+    assert actual == expected
