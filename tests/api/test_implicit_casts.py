@@ -258,7 +258,6 @@ def test_text_function_is_compared_before_a_text_cast(urls):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="Execute without Describe selects the result types from the rows")
 @pytest.mark.parametrize(
     ("sql", "parameters"),
     [

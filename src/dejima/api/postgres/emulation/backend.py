@@ -180,6 +180,8 @@ class Backend:
         execution = portal.execution
         if not portal.is_started:
             portal.savepoint_number = self._transactions.last_savepoint_number
+            if not has_description:
+                await portal.infer_columns(self._transactions)
         if portal.is_started:
             pass
         elif portal.prepared.command is not None:

@@ -79,7 +79,8 @@ class PreparedStatement:
             for name, oid in self._list_effective_oids()
             if oid in FRACTIONAL_TYPES
         )
-        may_return_rows = translation.keyword == "SELECT" or "returning" in sql.lower()
+        self.has_returning = "returning" in sql.lower()
+        may_return_rows = translation.keyword == "SELECT" or self.has_returning
         self.boolean_columns = find_boolean_columns(translation.sql) if may_return_rows else []
         self.is_named = False
         self.sent_columns: tuple[list[str], list[str]] | None = None
@@ -310,7 +311,16 @@ class Portal:
         """That of the connection's latest savepoint when the portal was bound, or else started."""
         self.format_codes = list(format_codes)
         self._column_types: list[str] = []
+        self._inferred_columns: tuple[list[str], list[str]] = [], []
         self._row_offset = 0
+
+    async def infer_columns(self, transactions: TransactionManager) -> None:
+        """Prepare for an Execute without Describe. The client may have described another Parse of the SQL."""
+        prepared = self.prepared
+        may_return_rows = prepared.translation.keyword not in WRITE_TAGS or prepared.has_returning
+        if may_return_rows and prepared.sent_columns is None:
+            description = await prepared.describe(transactions)
+            self._inferred_columns = description.columns, description.column_types
 
     def encode_response(
         self, max_row_count: int, queries: QueryExecutor, *, has_description: bool, is_simple: bool
@@ -347,8 +357,8 @@ class Portal:
     def _get_column_types(
         self, result: StatementResult, queries: QueryExecutor, has_description: bool
     ) -> list[str]:
-        """Without a description in this response, the rows conform to the one that the client got last."""
-        if has_description or self.prepared.sent_columns is None:
+        """Without a description in this response, the rows conform to the last sent or the inferred one."""
+        if has_description:
             columns = zip_longest(
                 result.column_types, _expand_formats(self.format_codes, len(result.columns))
             )
@@ -361,7 +371,7 @@ class Portal:
                 )
                 for index, (declared_type, is_binary) in enumerate(columns)
             ]
-        names, column_types = self.prepared.sent_columns
+        names, column_types = self.prepared.sent_columns or self._inferred_columns
         is_rewritten = self.execution.statement.sql != self.prepared.translation.sql
         if len(names) != len(result.columns) or not (is_rewritten or names == result.columns):
             raise SqlError(errors.FEATURE_NOT_SUPPORTED, "the result columns changed after Describe")
