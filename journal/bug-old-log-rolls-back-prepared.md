@@ -14,7 +14,7 @@ transaction's locks. A peer accepts no decision before the approval.
 **Cost.** An aborted transaction keeps its locks until then. A start that also changes the managed tables is refused until the peer has
 run with its previous files, as for an undecided transaction. The time is unmeasured.
 
-**Open.** From reading, the rollback stays immediate if the log has a commit to replay. The replay precedes any message, and would wait
+**Open.** The rollback stays immediate if the log has a commit to replay, which is an expected failure. The replay precedes any message, and would wait
 for those locks (`test_restart_rolls_back_an_aborted_transaction_before_it_replays`). A loss needs a server that prepared a transaction
 before it applied an earlier commit, and a copy of the log that ends between the records of the two.
 

@@ -17,7 +17,7 @@ would stop too. Logging the table whole: a table above the limit of an image cou
 **Cost.** One scan per replaced column at that start and at its replay, one catalog query per opening of the database, and larger headers
 (all unmeasured). Older headers have no numbers, and cause no stop.
 
-**Limits.** A replacement goes unnoticed if it directly follows a restore or an upgrade, without a start between them. So does one that
+**Limits.** A replacement goes unnoticed if it directly follows a restore or an upgrade, without a start between them (an expected failure). So does one that
 writes rows, as a volatile default does: such DDL needs a migration.
 
 **Tests.** `tests/operations/test_restored_offline_ddl.py`

@@ -11,6 +11,7 @@ import pytest
 from dejima.tools.endpoints import find_peer_launch
 from tests.operations.test_replaced_primary import prepare_marker
 from tests.postgresql.test_server_selection import INSERT_NOTE, UPDATE_ITEM, servers  # noqa: F401
+from tests.sessions.test_prepared_transactions import DELETE_LAST_POSITION
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
 
@@ -168,7 +169,20 @@ def test_unlogged_transaction_does_not_block_the_apply_of_a_recovered_vote(start
     assert cluster.query_database("a", f"{PREPARED_QUERY} WHERE database = current_database()") == []
 
 
-def test_old_log_with_an_undecided_vote_keeps_a_prepared_transaction(servers, start_alliance, tmp_path):  # noqa: F811
+REPLAY_MARK = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="with a commit to replay, the rollback precedes the log's check",
+)
+
+
+@pytest.mark.parametrize("needs_replay", [False, pytest.param(True, marks=REPLAY_MARK)])
+def test_old_log_with_an_undecided_vote_keeps_a_prepared_transaction(
+    servers,  # noqa: F811
+    start_alliance,
+    tmp_path,
+    needs_replay,
+):
     restored, source, url = servers
     cluster = start_alliance(create_note_alliance("ab", database=url, mirror="none", exempt_tables=["note"]))
     directory = Path(cluster.manifest.nodes["a"].data_directory, "log")
@@ -196,6 +210,10 @@ def test_old_log_with_an_undecided_vote_keeps_a_prepared_transaction(servers, st
     source.stop()
     restored.recover_before_commit(source, xid)
     [prepared_row] = restored.query_rows(PREPARED_QUERY)
+    if needs_replay:  # As if the server had prepared the second write before it applied the first.
+        with psycopg.connect(restored.url) as connection:
+            connection.execute("SET session_replication_role = replica; SET dejima.is_replay = on")
+            connection.execute(f"DELETE FROM label WHERE name = 'first'; {DELETE_LAST_POSITION}")
     shutil.rmtree(directory)
     shutil.move(old_directory, directory)
 

@@ -193,3 +193,21 @@ def test_migration_that_replaces_a_column_needs_no_operator(cluster, tmp_path):
     cluster.start_node("a")
 
     assert cluster.query_rows("a", "SELECT remark FROM ride") == [("new",)]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a restore renumbers the columns")
+def test_replay_stops_at_a_column_that_was_replaced_after_a_restore(cluster, tmp_path):
+    cluster.commit_when_available("a", "UPDATE ride SET remark = 'erased'")
+    database = list_storage_parts(cluster, "a")["database"]
+    cluster.stop_node("a")
+    dump = database.save_copy(tmp_path / "dump")
+    database.restore_copy(dump)
+    with cluster.connect_database("a") as direct:
+        direct.execute(REPLACE_COLUMN)
+    cluster.start_node("a")
+    cluster.commit_when_available("a", INSERT)
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    with pytest.raises(DejimaError, match="drop column remark of table ride"):
+        cluster.start_node("a")
