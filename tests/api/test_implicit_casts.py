@@ -19,7 +19,9 @@ INSERT INTO ride VALUES (1, 1001, 3, 0.5, 0.5, true, '5', '2024-03-01T10:00:00',
     (2, 1002, 10, 1.25, 1.25, false, 'b', '2024-03-01T23:00:00', NULL);
 CREATE TABLE event (id INTEGER PRIMARY KEY, data JSON, note TEXT);
 INSERT INTO event (id, data) VALUES (1, '{"k":"7"}'), (2, '{"k":7}'), (3, '{"k":7.50}'), (4, '{"k":true}'),
-    (5, '{"k":1}'), (6, '{"k":"007"}'), (7, '{"k":null}'), (8, '{"j":{"k":7}}');"""
+    (5, '{"k":1}'), (6, '{"k":"007"}'), (7, '{"k":null}'), (8, '{"j":{"k":7}}');
+CREATE TABLE shift (id INTEGER PRIMARY KEY, started TIMESTAMP);
+INSERT INTO shift VALUES (1, '2024-03-01 08:00:00');"""
 GENERATED_SCHEMA = """CREATE TABLE Line (id INTEGER PRIMARY KEY, quantity INTEGER,
     Doubled INTEGER GENERATED ALWAYS AS (quantity * 2) STORED, price REAL, cents INTEGER);"""
 NOON = "2024-03-01T12:00:00"
@@ -281,3 +283,29 @@ def test_asyncpg_without_a_statement_cache_reads_the_described_types(urls, sql, 
 
     actual, expected = (asyncio.run(fetch_results(url)) for url in urls)
     assert actual == expected
+
+
+@pytest.mark.xfail(strict=True, reason="the target of SET is resolved among the tables of FROM too")
+@pytest.mark.parametrize(
+    "assignments",
+    [
+        "active = $1, note = $2",
+        '"note" = $2, Active = ($1)',
+        "(active, note) = ($1, $2)",
+    ],
+)
+def test_update_from_converts_a_parameter_for_its_target_table(urls, assignments):
+    sql = f"""UPDATE ride SET {assignments} FROM ride AS other WHERE ride.id = 2 AND other.id = 1
+        RETURNING ride.active, ride.note"""
+    assert_equal_results(urls, sql, ["true", "007"])
+
+
+@pytest.mark.xfail(strict=True, reason="the target of SET is resolved among the tables of FROM too")
+def test_update_from_stores_a_timestamp_in_the_format_of_its_target_column(urls):
+    with psycopg.connect(urls[0], autocommit=True) as connection, connection.transaction(force_rollback=True):
+        connection.execute(
+            "UPDATE Shift AS own SET started = %s FROM ride WHERE ride.id = own.id",
+            [datetime.fromisoformat(NOON)],
+        )
+        rows = connection.execute("SELECT started || '' FROM shift WHERE id = 1").fetchall()
+    assert rows == [("2024-03-01 12:00:00",)]
