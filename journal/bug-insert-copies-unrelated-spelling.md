@@ -18,7 +18,8 @@ A time has the same limit (`test_update_ignores_the_time_spelling_of_another_key
 
 **Failed attempt.** 59f58a18 also read key values from defaults, `SELECT`, `SET` and `WHERE`, and made a differing key canonical. An independent
 tester (a model), clients, found that an ORM's `UPDATE` with an unchanged UUID then changed its case, and that two such updates committed a
-duplicate key. That is worse, so it was reverted, together with its resolution of an ambiguous target column in `UPDATE ... FROM`.
+duplicate key. That is worse, so it was reverted, together with its resolution of an ambiguous target column in `UPDATE ... FROM`,
+which was [restored later](bug-update-from-target-type.md).
 
 **Tests.** `test_insert_ignores_the_uuid_spelling_of_another_key` and `test_update_with_an_unchanged_uuid_keeps_its_spelling` in
 `tests/api/test_value_meaning.py`

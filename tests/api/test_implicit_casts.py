@@ -285,7 +285,6 @@ def test_asyncpg_without_a_statement_cache_reads_the_described_types(urls, sql, 
     assert actual == expected
 
 
-@pytest.mark.xfail(strict=True, reason="the target of SET is resolved among the tables of FROM too")
 @pytest.mark.parametrize(
     "assignments",
     [
@@ -300,7 +299,6 @@ def test_update_from_converts_a_parameter_for_its_target_table(urls, assignments
     assert_equal_results(urls, sql, ["true", "007"])
 
 
-@pytest.mark.xfail(strict=True, reason="the target of SET is resolved among the tables of FROM too")
 def test_update_from_stores_a_timestamp_in_the_format_of_its_target_column(urls):
     with psycopg.connect(urls[0], autocommit=True) as connection, connection.transaction(force_rollback=True):
         connection.execute(

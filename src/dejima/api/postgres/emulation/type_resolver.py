@@ -330,11 +330,13 @@ class TypeResolver:
         node = node.unalias()
         if isinstance(node, exp.Subquery):
             return self._resolve_value(node.selects[0]) if node.selects else None
-        return (
-            self._resolve_reference(self._names.resolve_column(node))
-            if isinstance(node, exp.Column)
-            else node
-        )
+        if not isinstance(node, exp.Column):
+            return node
+        reference = self._names.resolve_column(node)
+        if reference is None and (update := _find_assigning_update(node)):
+            # The target of SET is not ambiguous, even if a table of FROM has a column of that name.
+            return StoredColumn(str(self._names.resolve_table(get_target(update))), node.name)
+        return self._resolve_reference(reference)
 
     def _resolve_reference(self, reference: Reference | None) -> _Counterpart | None:
         if reference is None or (source := reference.source) is None:
@@ -370,6 +372,15 @@ def _counts_whole_seconds(node: exp.Expr) -> bool:
         and all(isinstance(each, exp.Literal) for each in node.expressions[1:])
         and not any(each.is_string and "subsec" in each.name.lower() for each in node.expressions)
     )
+
+
+def _find_assigning_update(column: exp.Expr) -> exp.Update | None:
+    """Return the UPDATE whose SET clause has `column` as a target, alone or in a column list."""
+    target = column.parent if isinstance(column.parent, exp.Tuple | exp.Paren) else column
+    assignment = target.parent
+    if isinstance(assignment, exp.EQ) and assignment.this is target:
+        return assignment.parent if isinstance(assignment.parent, exp.Update) else None
+    return None
 
 
 def _find_division(node: exp.Expr) -> exp.Div | None:
