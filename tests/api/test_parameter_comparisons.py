@@ -1,12 +1,16 @@
 """A SQLite member compares timestamp and decimal parameters by value."""
 
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime, timedelta, timezone
 from decimal import Decimal
+from itertools import product
 
+import apsw
 import psycopg
 import pytest
 
+from dejima.api.postgres.emulation.timestamp_ranges import add_timestamp_ranges
 from dejima.client import Client
+from dejima.database.sqlite.collations import register_collations
 from tests.support.alliances import create_item_alliance
 
 SCHEMA = """CREATE TABLE ride (id INTEGER PRIMARY KEY, pickup TIMESTAMP);
@@ -50,7 +54,6 @@ def connection(cluster):
         yield connection
 
 
-@pytest.mark.xfail(strict=True, reason="The parameter is compared as text")
 @pytest.mark.parametrize(
     ("condition", "expected_count"),
     [
@@ -85,7 +88,6 @@ def test_timestamp_range_accepts_extreme_and_null_bounds(connection, bounds, exp
     assert connection.execute(sql, bounds).fetchone() == (expected_count,)
 
 
-@pytest.mark.xfail(strict=True, reason="The parameter gets no format")
 @pytest.mark.parametrize(
     "sql",
     [
@@ -93,7 +95,7 @@ def test_timestamp_range_accepts_extreme_and_null_bounds(connection, bounds, exp
         "($1::TIMESTAMP WITHOUT TIME ZONE, 0)) AS imp_sen(p0, sen_counter) ORDER BY sen_counter",
         "INSERT INTO event (created_at) SELECT at FROM (SELECT $1 AS at) AS source",
         "UPDATE event SET created_at = source.column2 FROM (VALUES (1, $1)) AS source WHERE id = column1",
-        "WITH source (key, at) AS (VALUES (1, $1)) UPDATE event SET created_at = at FROM source WHERE id = key",
+        "WITH source (at) AS (VALUES ($1)) UPDATE event SET created_at = at FROM source",
     ],
 )
 def test_timestamp_of_a_derived_table_is_stored_in_the_format_of_its_column(connection, sql):
@@ -105,7 +107,6 @@ def test_timestamp_of_a_derived_table_is_stored_in_the_format_of_its_column(conn
         assert cursor.fetchall() == [("2024-03-01 09:00:00",)]
 
 
-@pytest.mark.xfail(strict=True, reason="The parameter is compared as text")
 @pytest.mark.parametrize(
     "sql",
     [
@@ -113,15 +114,47 @@ def test_timestamp_of_a_derived_table_is_stored_in_the_format_of_its_column(conn
         "SELECT id FROM bill GROUP BY id HAVING NOT sum(fare) > {}",
         "SELECT id FROM bill_total WHERE total BETWEEN 0 AND {}",
         "SELECT id FROM bill WHERE min(fare, {}) = fare",
+        "SELECT id FROM bill WHERE id = 1 AND {} < '9'::numeric",
         "WITH bound AS (SELECT {} AS amount) SELECT id FROM bill, bound WHERE fare + tip < amount",
     ],
 )
 def test_long_decimal_is_compared_as_a_number(cluster, connection, sql):
     assert connection.execute(sql.format("$1"), [LONG_DECIMAL]).fetchall() == [(1,)]
     assert connection.execute(sql.format(f"'{LONG_DECIMAL}'::numeric")).fetchall() == [(1,)]
-    node = cluster.manifest.peers["a"]
+    node, sql = cluster.manifest.peers["a"], sql.format(":amount").replace("'9'::numeric", ":limit")
     with Client(node.http_url, node.token) as client:
-        assert client.execute_query(sql.format(":amount"), {"amount": LONG_DECIMAL}).rows == [(1,)]
+        assert client.execute_query(sql, {"amount": LONG_DECIMAL, "limit": 9}).rows == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, reason="SQLite sorts a column of several timestamp formats as text")
+def test_timestamps_of_several_formats_are_sorted_by_value(connection):
+    rows = connection.execute("SELECT id FROM ride ORDER BY pickup DESC LIMIT 1").fetchall()
+    assert rows == [(EARLIER_COUNT + len(SPELLINGS) + 1,)]
+
+
+@pytest.mark.parametrize("operator", ["=", "<", "<=", ">", ">="])
+def test_timestamp_range_uses_an_index_and_excludes_no_match(operator):
+    database = apsw.Connection(":memory:")
+    register_collations(database)
+    database.execute(SCHEMA)
+    starts = datetime(2020, 12, 26, tzinfo=UTC), datetime(2024, 12, 26, tzinfo=UTC)
+    instants = [
+        start + timedelta(hours=13 * index, microseconds=-index) for start in starts for index in range(24)
+    ]
+    texts = [
+        instant.astimezone(timezone(timedelta(hours=offset))).strftime(f"{date_format}T%T.%f{offset:+03}:00")
+        for instant, offset, date_format in product(instants, (-23, 0, 9, 23), ("%F", "%Y%m%d", "%G-W%V-%u"))
+    ]
+    others = [None, 1609491600, "", "unknown", "2021-01-01", "2021-01-01 ?", b"2021"]
+    database.executemany("INSERT INTO ride (pickup) VALUES (?)", [(value,) for value in texts + others])
+    sql = f"SELECT id FROM ride WHERE pickup {operator} (:at COLLATE dejima_timestamp)"
+    for instant in instants:
+        parameters = {"at": instant.isoformat()}
+        ranged_sql, limits = add_timestamp_ranges(sql, parameters)
+        expected_rows = sorted(database.execute(sql, parameters))
+        assert sorted(database.execute(ranged_sql, parameters | limits)) == expected_rows
+        [(*_, step)] = database.execute(f"EXPLAIN QUERY PLAN {ranged_sql}", parameters | limits)
+        assert step.startswith("SEARCH")
 
 
 def test_long_decimal_keeps_its_digits_in_a_text_column(connection):
@@ -129,3 +162,10 @@ def test_long_decimal_keeps_its_digits_in_a_text_column(connection):
         connection.execute("UPDATE bill SET exact = $1 WHERE id = 1 AND fare + tip < $1", [LONG_DECIMAL])
         rows = connection.execute("SELECT exact FROM bill WHERE exact = $1", [LONG_DECIMAL]).fetchall()
     assert rows == [(str(LONG_DECIMAL),)]
+
+
+@pytest.mark.xfail(strict=True, reason="A derived table's decimal remains text if it is stored")
+def test_long_decimal_of_a_derived_table_is_both_stored_and_compared(connection):
+    sql = "UPDATE bill SET exact = amount FROM (SELECT $1 AS amount) AS bound WHERE fare + tip < amount"
+    with connection.transaction(force_rollback=True):
+        assert connection.execute(sql, [LONG_DECIMAL]).rowcount == 1

@@ -22,6 +22,7 @@ from dejima.api.postgres.emulation.spellings import (
     SpellingResolver,
     UncommittedSpellings,
 )
+from dejima.api.postgres.emulation.timestamp_ranges import add_timestamp_ranges
 from dejima.api.postgres.emulation.type_resolver import DATETIME_RESULT, ParameterTypes, StoredColumn
 from dejima.config.model import ColumnType
 from dejima.database.interface import Reader
@@ -56,6 +57,15 @@ def convert_numeric(text: str) -> int | float | str:
     return text
 
 
+def _round_numeric(text: str) -> int | float | str:
+    """Return the nearest number that SQLite can hold, as a NUMERIC column does. NaN remains text."""
+    if type(converted := convert_numeric(text)) is str:
+        with suppress(ArithmeticError):
+            if (number := Decimal(text)).is_finite():
+                return int(number) if abs(number) < 2**63 and number == int(number) else float(number)
+    return converted
+
+
 class Use(NamedTuple):
     """The context of one occurrence of a parameter."""
 
@@ -63,7 +73,7 @@ class Use(NamedTuple):
     format: TimestampFormat | None = None
     is_compared: bool = False
     needs_collation: bool = False
-    """No spelling of a timestamp compares by value here."""
+    """The value may be compared with another spelling of it."""
     is_in_range: bool = False
     is_in_division: bool = False
     columns: frozenset[ColumnName] = frozenset()
@@ -73,9 +83,11 @@ class Use(NamedTuple):
     is_in_equality: bool = False
     is_derived_output: bool = False
     occurrence_index: int = 0
+    needs_number: bool = False
+    """SQLite would order the text of a decimal after every number here."""
 
     def get_collation(self, type_name: str) -> str | None:
-        """Return the collation that a value of `type_name` needs here. No index serves it."""
+        """Return the collation that a value of `type_name` needs here."""
         if not self.needs_collation or type_name in ("decimal", "uuid"):
             return None
         return TIME_COLLATION if type_name == "time" else _COLLATION
@@ -95,7 +107,7 @@ class Use(NamedTuple):
         if type_name == "decimal":
             if self.type_name in ("text", "varchar"):
                 return value
-            number = convert_numeric(value)
+            number = _round_numeric(value) if self.needs_number else convert_numeric(value)
             return float(number) if self.needs_float(type_name) and type(number) is int else number
         with suppress(InvalidValueError):
             instant: str = canonicalize_value(value, ColumnType.TIMESTAMP)
@@ -249,6 +261,9 @@ class ParameterBinder(Struct, frozen=True):
                 sql, "sqlite", lambda name: next(remaining.get(name, iter(())), f":{name}")
             )
             sql = _replace_list_equalities(sql) if resolved else sql
+            if _COLLATION in collations:
+                sql, limits = add_timestamp_ranges(sql, parameters)
+                parameters |= limits
             for collation in sorted(collations):
                 sql = rewrite_timestamp_comparisons(sql, collation)
         return Statement(sql, parameters, statement.expected_row_count)
@@ -291,15 +306,15 @@ def create_binder(
 
     def describe_use(name: str, index: int, is_temporal: bool) -> Use:
         type_name, is_compared = split.parameter_types.get(name), name in split.compared_parameters
-        formats = set(map(find_format, split.parameter_columns.get(name, ()))) if is_temporal else set()
+        columns = split.parameter_columns.get(name) or split.derived_target_columns.get(name, set())
+        formats = set(map(find_format, columns)) if is_temporal else set()
         found = formats.pop() if len(formats) == 1 else None
-        is_ordered = found is not None and (found.suffix != "Z" or found.min_fraction_digit_count > 0)
         needs_collation = is_compared or name in split.derived_parameters
         return Use(
             type_name,
             found,
             is_compared,
-            needs_collation and not is_ordered and type_name != "date",
+            needs_collation and type_name != "date",
             name in split.range_parameters,
             name in split.division_parameters,
             frozenset(split.parameter_columns.get(name, ())) - {DATETIME_RESULT},
@@ -308,6 +323,7 @@ def create_binder(
             name in split.equality_parameters,
             name in split.derived_output_parameters,
             index,
+            name in split.unconverted_parameters or (is_compared and not columns),
         )
 
     uses = {

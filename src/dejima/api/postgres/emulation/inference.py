@@ -1,7 +1,7 @@
 """Infers the types of parameters and of computed result columns, which drivers need before execution."""
 
 from contextlib import suppress
-from functools import lru_cache
+from functools import cache, lru_cache
 from typing import TYPE_CHECKING, cast
 
 from msgspec import Struct
@@ -20,7 +20,7 @@ from dejima.sql.catalog import Catalog
 from dejima.sql.errors import StatementError
 from dejima.sql.names import get_table_name
 from dejima.sql.parsing import parse_sql
-from dejima.sql.tokens import split_words
+from dejima.sql.tokens import fold_name, split_words
 from dejima.sql.tree import exp
 from dejima.sql.types import translate_calls
 from dejima.transactions import RefusalError
@@ -44,7 +44,7 @@ class Description(Struct, frozen=True):
     ambiguous_parameters: set[str] = set()
     """Those without a type that are compared with a computed value."""
     derived_parameters: set[str] = set()
-    """Those in a column of a derived table, whose uses are not followed."""
+    """Those in a column of a derived table."""
     range_parameters: set[str] = set()
     """Those in a comparison by order, such as `<` or BETWEEN."""
     target_columns: dict[str, set[StoredColumn]] = {}
@@ -63,6 +63,10 @@ class Description(Struct, frozen=True):
     """Of the result columns whose values are those of conditions."""
     derived_output_parameters: set[str] = set()
     """Those of `derived_parameters` whose value is that of the column."""
+    derived_target_columns: dict[str, set[StoredColumn]] = {}
+    """By name of such a parameter, the columns that store a column with the name of its own."""
+    unconverted_parameters: set[str] = set()
+    """Those that are compared with a computed value, to whose type SQLite does not convert them."""
 
 
 def describe_statement(reader: Reader, sql: str, parameter_types: ParameterTypes = ()) -> Description:
@@ -142,6 +146,7 @@ def _infer_types(
                 description.division_parameters.add(placeholder.name)
             if resolver.is_in_untyped_division(placeholder):
                 description.untyped_division_parameters.add(placeholder.name)
+        _follow_parameters(statement, context_resolver, tables, description)
         description.condition_indexes.extend(resolver.list_condition_indexes(statement))
         for term in statement.find_all(exp.Ordered):
             description.sort_types.add(None if term.this.is_int else resolver.get_type(term.this))
@@ -190,11 +195,64 @@ def _describe_parameter(placeholder: exp.Expr, resolver: TypeResolver, descripti
         description.target_columns.setdefault(name, set()).update(columns)
     elif not description.parameter_columns[name] and placeholder.find_ancestor(exp.CTE, exp.From, exp.Join):
         description.derived_parameters.add(name)
-        parent = placeholder.parent
-        while isinstance(parent, (*TYPE_PRESERVING_NODES, exp.If, exp.Case)):
-            parent = parent.parent
-        if isinstance(parent, exp.Select | exp.Tuple):
+        if isinstance(_find_enclosing_value(placeholder).parent, exp.Select | exp.Tuple):
             description.derived_output_parameters.add(name)
+
+
+def _find_enclosing_value(node: exp.Expr) -> exp.Expr:
+    """Return the outermost expression around `node` that has its type."""
+    while isinstance(node.parent, (*TYPE_PRESERVING_NODES, exp.If, exp.Case)):
+        node = node.parent
+    return node
+
+
+def _get_derived_column_name(placeholder: exp.Expr) -> str:
+    """Return the name of the derived table's column whose value is that of `placeholder`."""
+    output = _find_enclosing_value(placeholder)
+    row, index = output.parent, output.index or 0
+    table: exp.Expr | None = output.find_ancestor(exp.CTE, exp.From, exp.Join)
+    if table and table.parent and table.parent.is_star:  # sqlglot also gives this form to a CTE of VALUES.
+        table = table.parent.parent
+    names = table.alias_column_names if isinstance(table, exp.CTE) else []
+    if index < len(names):
+        return names[index]
+    while row and isinstance(row.parent, exp.SetOperation):
+        row = row.parent
+    outputs = row.selects if isinstance(row, exp.Query) else []
+    return outputs[index].alias if index < len(outputs) else f"column{index + 1}"
+
+
+def _follow_parameters(
+    statement: exp.Expr, resolver: TypeResolver, tables: tuple[Relation, ...], description: Description
+) -> None:
+    """Set `derived_target_columns` and `unconverted_parameters` of `description`."""
+    computed_columns = {
+        StoredColumn(table.name, fold_name(name))
+        for table in tables
+        for name, declared_type in table.columns
+        if table.view_sql and not declared_type
+    }
+
+    def is_unconverted(node: exp.Expr) -> bool:
+        return (
+            isinstance(node.parent, exp.Max | exp.Min | exp.Greatest | exp.Least)
+            or resolver.is_compared_untyped(node)
+            or (bool(computed_columns) and not computed_columns.isdisjoint(resolver.find_columns(node)))
+        )
+
+    @cache
+    def describe_references(name: str) -> tuple[set[StoredColumn], bool]:
+        nodes = [column for column in statement.find_all(exp.Column) if column.name == name]
+        targets = {each for node in nodes if not find_predicate(node) for each in resolver.find_columns(node)}
+        return targets, not targets and any(map(is_unconverted, nodes))
+
+    for placeholder in statement.find_all(exp.Placeholder):
+        name, has_unconverted_reference = placeholder.name, False
+        if name in description.derived_output_parameters:
+            targets, has_unconverted_reference = describe_references(_get_derived_column_name(placeholder))
+            description.derived_target_columns[name] = targets
+        if has_unconverted_reference or is_unconverted(placeholder):
+            description.unconverted_parameters.add(name)
 
 
 def _get_outputs(statement: exp.Expr) -> list[exp.Expr]:

@@ -79,7 +79,7 @@ class Translation(Struct):
     constants: dict[str, object] = {}
     """The parameters that replace literals."""
     temporal_constants: dict[str, str] = {}
-    """The type of each of `constants` that is a date, a time, a timestamp or a UUID."""
+    """The type of each of `constants` that is a date, a time, a timestamp, a UUID or a decimal in text."""
 
 
 def split_statements(script: str) -> list[str]:
@@ -243,6 +243,7 @@ def _translate_value(text: str, cast: Cast | None, translation: Translation) -> 
     name, value = f"c{len(translation.constants)}", unquote_string(text)
     value = cast.convert_value(value) if cast else value
     translation.constants[name] = convert_numeric(value) if cast and cast.oid == NUMERIC_OID else value
-    if cast and cast.oid in CONVERTED_TYPES and cast.oid != NUMERIC_OID:
+    is_number = cast and cast.oid == NUMERIC_OID and type(translation.constants[name]) is not str
+    if cast and cast.oid in CONVERTED_TYPES and not is_number:
         translation.temporal_constants[name] = CONVERTED_TYPES[cast.oid]
     return f":{name}"
