@@ -1,29 +1,20 @@
 # Input by a second path undoes a trigger's write
 
-Fixed for updates. Found by an independent tester (a model), guards.
+Open. Found by an independent tester (a model), guards.
 
 - **Symptom:** ab shares x; ac and bc share y and z. A trigger on x increments z at b. A write of x and y at a
-  committed, but z stayed 0. In the other order of arrival, it was rejected. The side effect of a written putback
-  was lost in the same way.
-- **Cause:** `database/putbacks.py` paired the current row with the whole incoming row, whose unchanged z overwrote
-  the trigger's value. b then withdrew the z that it had sent, and the retry committed without it.
-- **Fix:** `database/retained_cells.py` finds the columns of a step's updated rows that no input changes, and that
-  another share's input may write as a side effect. The putback keeps their current values. If one has changed, the
-  step runs again in amendment rounds, as if `amends` listed that column. A column that the triggering share shows, or
-  that the row's own putback overwrites, still needs `amends`, and is rejected without it.
-- **Failed attempt:** with only that, the triangle was rejected as `non_convergent` in 4 of 6 schedules. b had already
-  sent z alone, and an amender retracted only an output whose columns were a subset of another version's. It now
-  retracts any output that lacks a column of another version (`list_partial_changes`).
-- **Cost:** such a write takes an amendment round, often a second attempt, and has the size limit of amended writes.
-  A member whose triggers or putbacks may write a shared column analyzes each incoming step, and reads each row with
-  retained columns again. Neither was timed. If the origin has the same trigger and its client sets the column back, the
-  receiver's trigger now wins, as it already did when the row had no other change.
-- **Still open (strict xfail):** an insertion or a key update by the second path assigns all its values. A written
-  `on_update` overwrites what a trigger on an earlier row of the same share wrote. From reading, nothing is retained in
-  a view whose rows a view with other keys may move or replace in the same step.
-- **Unchanged:** a value that the client assigns replaces the trigger's. If two members run the same trigger, the
-  write can be rejected, depending on the schedule.
-- **Another cause:** the rejected triangle in `tests/protocol/test_delegated_columns.py` has no side effect. Each of
-  two members sends a different part of the client's row to their group.
-- **Test:** `tests/protocol/test_second_path_triggers.py`. The finder's case also passes with real processes, with
-  SQLite and with PostgreSQL at b.
+  commits, but z stays 0. In the other order of arrival, it is rejected. The side effect of a written putback
+  is lost in the same way. An independent tester (a model), cascades, found that a row that the trigger deletes is inserted again.
+- **Cause:** `database/putbacks.py` pairs the current row with the whole incoming row, whose unchanged z overwrites
+  the trigger's value. b then withdraws the z that it has sent, and the retry commits without it.
+- **Failed attempt (165442e9, reverted):** the putback kept each column that no input changes and that another share's
+  input may write, and sent its value as an amendment. At first, 4 of 6 schedules were then `non_convergent`, so an amender also
+  retracted more outputs. That passed the finder's case, but the second tester showed two worse faults on both databases:
+  - If another share's input puts another base row at the same view key, that row's default or private value replaced the
+    client's at every member. A trigger that only reads the table sufficed. A difference from the incoming `before` row is thus no
+    evidence that a trigger wrote the column.
+  - Members amended rows without `amends`, also through Datalog shares, and against the client's last statement.
+
+  Insertions, key updates and written `on_update` rules still lost the value. In a diamond, the reset was applied and then repaired.
+- **Untried:** recording which operations triggers made, and rejecting a putback that overwrites one of them.
+- **Test:** `tests/protocol/test_second_path_triggers.py` has three expected failures.

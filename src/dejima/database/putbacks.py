@@ -27,7 +27,6 @@ from dejima.database.key_updates import (
 )
 from dejima.database.projections import ViewChanges
 from dejima.database.refusals import CONSTRAINT_VIOLATION, FOREIGN_KEY_VIOLATION, StepError
-from dejima.database.retained_cells import OPERATIONS_BY_RANK, retained_cells
 from dejima.database.shares import SharedView
 from dejima.database.waiting import yield_if_due
 from dejima.rules.putbacks.form import Change, Putback, get_execution_rank
@@ -35,6 +34,7 @@ from dejima.rules.putbacks.temporary_values import list_temporary_values
 from dejima.transactions import RefusalError, Status
 
 _MIN_BATCH_ROW_COUNT, _MAX_BATCH_ROW_COUNT = 8, 500
+_OPERATIONS_BY_RANK = ("on_delete", "on_update", "on_insert")
 
 
 class _LostRowError(StepError):
@@ -50,7 +50,7 @@ def run_putbacks(requests: list[Request], executor: SqlExecutor, earlier: Sequen
     is_unchanged = earlier is not None and not earlier
     changed_tables = set(executor.backend.layouts) if earlier is None else {each[0] for each in earlier}
     view, changes = requests[0] if len(requests) == 1 else (None, [])
-    if view and len(changes) == 1 and not retained_cells.get(None):
+    if view and len(changes) == 1:
         if changed_tables.isdisjoint(view.base_tables):
             view.prepared_putback.apply_changes((view.format_change(changes[0][2:]),), view.execute_putback)
         else:
@@ -79,8 +79,7 @@ def _run_putback(
     protects_rows: bool = False,
 ) -> bool:
     """Run the putback for the changes that `view` does not show. Return False if that wrote nothing."""
-    retained_rows: dict[Row, Row] = {}
-    pairs = _list_pending_changes(view, changes, trusts_before, protects_rows, retained_rows)
+    pairs = _list_pending_changes(view, changes, trusts_before, protects_rows)
     if not pairs:
         return True
     operation_count = len(executor.backend.operations)
@@ -88,21 +87,13 @@ def _run_putback(
         _apply_in_batches(view.prepared_putback, sorted(pairs, key=get_execution_rank), executor)
     else:
         view.prepared_putback.apply_changes(pairs, view.execute_putback)
-    for key, row in retained_rows.items():  # What a row's own putback overwrites needs `amends`.
-        differences = list_differences(view.read_row(key), row)
-        retained_cells.get()[view, key].amendable_indexes.difference_update(differences)
     return len(executor.backend.operations) > operation_count
 
 
 def _list_pending_changes(
-    view: SharedView,
-    changes: list[RowChange],
-    trusts_before: bool,
-    protects_rows: bool,
-    retained_rows: dict[Row, Row],
+    view: SharedView, changes: list[RowChange], trusts_before: bool, protects_rows: bool
 ) -> list[Change]:
-    """Add the new rows that have retained columns to `retained_rows`."""
-    pairs, vacated_keys, retained = [], set[Row](), retained_cells.get(None)
+    pairs, vacated_keys = [], set[Row]()
     for _, key, before, after in changes:
         current = before if trusts_before or key in vacated_keys else view.read_row(key)
         if not trusts_before and before and after and view.get_key(after) != key:
@@ -112,11 +103,6 @@ def _list_pending_changes(
             if current is None and protects_rows:
                 message = f"{view.label}: an updated row is missing, or is deleted together with another row"
                 raise _LostRowError(PUTBACK_MISMATCH, message, f"key={key!r:.200}")
-        if retained and current and before and after and (columns := retained.get((view, key))):
-            after = retained_rows[key] = tuple(
-                current[index] if index in columns.indexes and value == before[index] else value
-                for index, value in enumerate(after)
-            )
         if current != after:
             pairs.append(view.format_change((current, after)))
     return pairs
@@ -130,7 +116,7 @@ def _apply_in_batches(putback: Putback, changes: Sequence[Change], executor: Sql
             for old, new in batch
             for statement in putback.select_statements(old, new)
         ]
-        operations = OPERATIONS_BY_RANK[get_execution_rank(batch[0]) : get_execution_rank(batch[-1]) + 1]
+        operations = _OPERATIONS_BY_RANK[get_execution_rank(batch[0]) : get_execution_rank(batch[-1]) + 1]
         if calls:
             executor.execute_rules(calls, are_independent=set(operations) <= set(putback.derived_operations))
         yield_if_due()
@@ -328,7 +314,7 @@ def _release_keys(request: Request, executor: SqlExecutor) -> bool:
     view, changes = request
     if not (program := view.prepared_putback.program):
         return False
-    pairs = _list_pending_changes(view, changes, trusts_before=False, protects_rows=False, retained_rows={})
+    pairs = _list_pending_changes(view, changes, trusts_before=False, protects_rows=False)
     if all(new for _, new in pairs):
         return False
     start, is_released = len(executor.backend.operations), False

@@ -16,7 +16,7 @@ from dejima.changes import (
 from dejima.config.model import Settings
 from dejima.database import refusals
 from dejima.database.amendments.steps import AmendedStepRunner
-from dejima.database.amendments.versions import decode_version, has_amendment
+from dejima.database.amendments.versions import has_amendment
 from dejima.database.backend import Operation
 from dejima.database.cascaded_rows import (
     check_cascaded_rows,
@@ -42,13 +42,6 @@ from dejima.database.refusals import StepError, build_row_limit_error
 from dejima.database.repeated_deletions import find_repeated_deletions
 from dejima.database.request_constraints import has_new_null, iterate_overlapped_requests
 from dejima.database.request_order import postpone_covered_requests
-from dejima.database.retained_cells import (
-    RetainedCells,
-    RetentionAnalysis,
-    has_retained_write,
-    retained_cells,
-    select_retained_cells,
-)
 from dejima.database.row_rules import RejectCheck
 from dejima.database.shares import SharedView
 from dejima.database.side_effects import SideEffectAnalysis, list_authored_changes
@@ -85,7 +78,6 @@ class StepRunner:
         self.maintainer = ViewMaintainer(views.values(), executor, settings.max_transaction_bytes)
         self.partial_inputs = predictor.partial_inputs
         self._side_effects = SideEffectAnalysis(peer, executor.backend.catalog, self.maintainer)
-        self._retention = RetentionAnalysis(views.values(), executor.backend.catalog)
         self.totals = tuple(self.maintainer.totals.values())
         self._max_changed_rows = settings.max_changed_rows
         self._amending_views = {name for name, view in self.views.items() if view.putback.amended_columns}
@@ -115,15 +107,12 @@ class StepRunner:
         requests: list[Request] = []
         result: StepResult
         backend.push_savepoint()
-        token = retained_cells.set({})
         try:
             result = self._execute_step(step, start, requests)
         except StepError as error:
             result = Refused(error.build_refusal(self._peer))
         except RefusalError as error:
             result = Refused(structs.replace(error.refusal, peer=self._peer))
-        finally:
-            retained_cells.reset(token)
         if isinstance(result, Refused):
             self._undo_refused_step(start, requests)
             if requests and result.refusal.status is Status.REJECTED:
@@ -175,21 +164,13 @@ class StepRunner:
             _check_prediction(step.expected, expected_changes, own_changes)
             _check_returned_rows(step.expected, step.incoming, own_changes)
         rounds = None
-        if retained := self._find_retained_cells(step, start, requests, markers):
-            retained_cells.set(retained)
-        uses_rounds = has_amendment(step.incoming) or (self._amending_views and self._may_amend(step))
-        if echo and not uses_rounds:
-            requests += self._list_requests(step.incoming, markers)
-        elif step.incoming and not uses_rounds:
-            request_count, earlier = len(requests), backend.operations[start:]
-            self._apply_incoming(step.incoming, start, requests, markers, is_origin)
-            if uses_rounds := bool(retained) and has_retained_write(retained, self._compute_changes(start)):
-                backend.rollback_to_savepoint()
-                backend.replay_operations(earlier)
-                del requests[request_count:]
-        if uses_rounds:
+        if has_amendment(step.incoming) or (self._amending_views and self._may_amend(step)):
             rounds = self._amendments.run_putbacks(step, start, requests)
             markers |= rounds.markers
+        elif echo:
+            requests += self._list_requests(step.incoming, markers)
+        elif step.incoming:
+            self._apply_incoming(step.incoming, start, requests, markers, is_origin)
 
         operations = result.operations = backend.operations[start:]
         if len(operations) > row_limit:
@@ -302,22 +283,6 @@ class StepRunner:
             ),
             result,
         )
-
-    def _find_retained_cells(
-        self, step: Step, start: int, predicted: list[Request], own_markers: Markers
-    ) -> RetainedCells:
-        """A copy has no origin, and replaces whole rows."""
-        if not (self._retention.has_side_effects and step.incoming and step.origin):
-            return {}
-        versions = [
-            (group, [decode_version(change)[:4] for change in changes]) for group, changes in step.incoming
-        ]
-        markers = {view: found.copy() for view, found in own_markers.items()}
-        requests = predicted + self._list_requests(versions, markers)
-        if not (columns := self._retention.find_columns(requests, markers)):
-            return {}
-        own_changes = self._compute_changes(start) if step.replay or step.statements else {}
-        return select_retained_cells(columns, requests, markers, own_changes)
 
     def _may_amend(self, step: Step) -> bool:
         names = {(group, change[0]) for group, changes in step.incoming for change in changes}

@@ -39,7 +39,6 @@ from dejima.database.key_updates import (
 from dejima.database.projections import ViewChanges
 from dejima.database.putbacks import build_before_image_error, build_mismatch_error, run_putbacks
 from dejima.database.refusals import StepError
-from dejima.database.retained_cells import retained_cells
 from dejima.database.reuse_markers import map_marked_keys
 from dejima.database.shares import SharedView
 from dejima.database.waiting import yield_if_due
@@ -274,13 +273,8 @@ class RoundRunner:
         pairs = enumerate(zip(image, version.after, strict=True))
         return tuple(requested if index in assigned else current for index, (current, requested) in pairs)
 
-    def _list_amendable_columns(self, row: SharedRow) -> Sequence[int]:
-        declared = row.view.putback.amended_columns
-        retained = retained_cells.get().get((row.view, row.key))
-        return sorted(retained.amendable_indexes.union(declared)) if retained else declared
-
     def _list_deviations(self, row: SharedRow, requested: Row | None) -> Iterator[AmendedCell]:
-        for index in self._list_amendable_columns(row):
+        for index in row.view.putback.amended_columns:
             if row.current and requested and row.current[index] != requested[index]:
                 is_override = row.replaced_values.get(index) != (row.before and row.before[index])
                 yield AmendedCell(row.view, row.key, index, row.current[index], self._peer, is_override)
@@ -330,7 +324,7 @@ class RoundRunner:
             )
         is_generated = Volatility.GENERATED in volatility
         is_settled = index in version.authors or not self._step.origin
-        is_amendable = index in self._list_amendable_columns(row)
+        is_amendable = index in row.view.putback.amended_columns
         return (
             is_generated
             and is_settled
@@ -341,7 +335,7 @@ class RoundRunner:
     def _check_round(self, round_number: int) -> None:
         """Check PutGet for the inputs of a round. A sent version that fails it is withdrawn."""
         for row in self.iterate_rows():
-            amended = self._list_amendable_columns(row) if self._step.origin else ()
+            amended = row.view.putback.amended_columns if self._step.origin else ()
             for version in row.received:
                 if version.round_number == round_number and any(
                     index not in amended

@@ -73,7 +73,7 @@ def _iterate_withdrawn(
 def list_partial_changes(
     sent: Iterable[tuple[str, Sequence[RowChange]]], known: Iterable[tuple[str, Sequence[RowChange]]]
 ) -> list[tuple[str, RowChange]]:
-    """Return each (group, change) of `sent` for whose row `known` changes a column that it lacks."""
+    """Return each (group, change) of `sent` for whose row `known` changes the same and further columns."""
     column_sets: dict[tuple[str, object], list[set[int]]] = {}
     for group, changes in known:
         for change in _merge_key_updates(changes).values():
@@ -83,10 +83,7 @@ def list_partial_changes(
         (group, change)
         for group, changes in sent
         for change, merged in _merge_key_updates(changes).items()
-        if any(
-            each.difference(_list_changed_columns(merged))
-            for each in column_sets.get((group, merged[:2]), ())
-        )
+        if any(set(_list_changed_columns(merged)) < each for each in column_sets.get((group, merged[:2]), ()))
     ]
 
 

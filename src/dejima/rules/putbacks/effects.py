@@ -41,14 +41,9 @@ def _list_writes(putback: Putback, catalog: Catalog) -> Iterator[tuple[str, list
             yield get_table_name(write[0], catalog), write[1]
 
 
-def list_direct_cells(putback: Putback, catalog: Catalog) -> list[Cell]:
-    """Return what the statements of `putback` write, without foreign-key actions and triggers."""
-    return [(table, name) for table, names in _list_writes(putback, catalog) for name in names]
-
-
 def list_assigned_cells(putback: Putback, catalog: Catalog) -> list[Cell]:
     """Return what the statements of `putback` and their foreign-key actions write, without triggers."""
-    cells = list_direct_cells(putback, catalog)
+    cells = [(table, name) for table, names in _list_writes(putback, catalog) for name in names]
     keys = [(table.name, key) for table in catalog.tables.values() for key in table.foreign_keys]
     for parent, name in cells:
         for table, key in keys:
@@ -66,11 +61,6 @@ def list_written_cells(putback: Putback, shown_cells: frozenset[Cell], catalog: 
     yield from cells
     for target in (target for target, name in cells if name == INSERTION or target not in catalog.tables):
         yield from (cell for cell in shown_cells if cell[0] == target or target not in catalog.tables)
-    yield from list_triggered_cells(cells, catalog)
-
-
-def list_triggered_cells(cells: list[Cell], catalog: Catalog) -> Iterator[Cell]:
-    """Yield what triggers and generated columns may change after a write of `cells`."""
     tables = list(dict.fromkeys(target for target, _ in cells if target in catalog.tables))
     for table in (catalog.tables[name] for name in tables):
         yield from ((table.name, column.name) for column in table.columns if column.is_generated)
