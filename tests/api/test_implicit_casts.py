@@ -23,7 +23,8 @@ INSERT INTO event (id, data) VALUES (1, '{"k":"7"}'), (2, '{"k":7}'), (3, '{"k":
 CREATE TABLE shift (id INTEGER PRIMARY KEY, started TIMESTAMP);
 INSERT INTO shift VALUES (1, '2024-03-01 08:00:00');"""
 GENERATED_SCHEMA = """CREATE TABLE Line (id INTEGER PRIMARY KEY, quantity INTEGER,
-    Doubled INTEGER GENERATED ALWAYS AS (quantity * 2) STORED, price REAL, cents INTEGER);"""
+    Doubled INTEGER GENERATED ALWAYS AS (quantity * 2) STORED, price REAL, cents INTEGER);
+CREATE TABLE parcel (id INTEGER PRIMARY KEY, Doubled INTEGER AS (id * 2), zip TEXT, is_paid BOOLEAN);"""
 NOON = "2024-03-01T12:00:00"
 
 
@@ -307,3 +308,11 @@ def test_update_from_stores_a_timestamp_in_the_format_of_its_target_column(urls)
         )
         rows = connection.execute("SELECT started || '' FROM shift WHERE id = 1").fetchall()
     assert rows == [("2024-03-01 12:00:00",)]
+
+
+@pytest.mark.xfail(strict=True, reason="type inference counts generated columns")
+@pytest.mark.parametrize("zip_code", ["01234", "abc"])
+@pytest.mark.parametrize("source", ["VALUES (1, $1, $2)", "SELECT 1, $1, $2"])
+def test_parameter_after_a_generated_column_gets_the_type_of_its_own(urls, source, zip_code):
+    sql = f"INSERT INTO Parcel {source} RETURNING zip, is_paid"
+    assert fetch_rows(urls[0], sql, [zip_code, "true"]) == [(zip_code, True)]
