@@ -16,6 +16,7 @@ from dejima.config.model import Alliance, Group, PeerConfig
 from dejima.database.interface import CommittedChanges
 from dejima.database.timelines import TimelineHistory
 from dejima.protocol.interface import PeerStatus
+from dejima.sql.catalog import Catalog
 from dejima.transactions import Outcome, Refusal, RefusalError, StatementResult, Status
 
 WRITE_TOKEN = "write-token"
@@ -37,6 +38,7 @@ class StubReader:
     def __init__(self, peer):
         self.peer = peer
         self.wal_filename = os.devnull
+        self.catalog = Catalog("sqlite", {})
 
     def is_indexed(self, *_):
         return False

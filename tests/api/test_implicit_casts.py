@@ -310,7 +310,6 @@ def test_update_from_stores_a_timestamp_in_the_format_of_its_target_column(urls)
     assert rows == [("2024-03-01 12:00:00",)]
 
 
-@pytest.mark.xfail(strict=True, reason="type inference counts generated columns")
 @pytest.mark.parametrize("zip_code", ["01234", "abc"])
 @pytest.mark.parametrize("source", ["VALUES (1, $1, $2)", "SELECT 1, $1, $2"])
 def test_parameter_after_a_generated_column_gets_the_type_of_its_own(urls, source, zip_code):

@@ -39,24 +39,11 @@ def may_compute_fraction(reader: Reader, sql: str) -> bool:
 def round_assignments(reader: Reader, sql: str, parameter_types: ParameterTypes) -> str:
     """Return `sql` with a rounding call around each fractional expression that an integer column receives."""
     rewrite = _insert_calls if len(sql) <= MAX_CACHED_SQL_LENGTH else _insert_calls.__wrapped__
-    tables, schemas = list_relations(reader, sql), cast("SqliteReader", reader).catalog.tables
-    generated_columns = frozenset(
-        (table.name, fold_name(column.name))
-        for table in tables
-        if table.name in schemas
-        for column in schemas[table.name].columns
-        if column.is_generated
-    )
-    return rewrite(sql, tables, parameter_types, generated_columns)
+    return rewrite(sql, list_relations(reader, sql), parameter_types)
 
 
 @lru_cache(CACHED_STATEMENT_COUNT)
-def _insert_calls(
-    sql: str,
-    tables: tuple[Relation, ...],
-    parameter_types: ParameterTypes,
-    generated_columns: frozenset[tuple[str, str]],
-) -> str:
+def _insert_calls(sql: str, tables: tuple[Relation, ...], parameter_types: ParameterTypes) -> str:
     with suppress(StatementError, RecursionError):
         tree = parse_sql(sql, "sqlite", keeps_text=True)
         if not isinstance(tree, exp.Insert | exp.Update):
@@ -74,8 +61,7 @@ def _insert_calls(
             fold_name(name): kind for each in tables if each.name == target for name, kind in each.columns
         }
         resolver, insertions = TypeResolver(tables, parameter_types), list[tuple[int, str]]()
-        implicit_names = [name for name in types if (target, name) not in generated_columns]
-        for names, source in _list_assignments(tree, implicit_names):
+        for names, source in _list_assignments(tree, resolver.list_implicit_columns(target)):
             indexes = [
                 index for index, name in enumerate(names) if types.get(fold_name(name)) in _INTEGER_TYPES
             ]

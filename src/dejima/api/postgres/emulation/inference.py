@@ -78,7 +78,8 @@ def describe_statement(reader: Reader, sql: str, parameter_types: ParameterTypes
 def list_relations(reader: Reader, sql: str) -> tuple[Relation, ...]:
     """Return the tables and the views that determine the types in `sql`."""
     is_cached, relations = len(sql) <= MAX_CACHED_SQL_LENGTH, dict[str, Relation]()
-    views = cast("SqliteReader", reader).get_views()
+    sqlite_reader = cast("SqliteReader", reader)
+    views, tables = sqlite_reader.get_views(), sqlite_reader.catalog.tables
     pending = list((_list_table_queries if is_cached else _list_table_queries.__wrapped__)(sql))
     while pending:
         name, query = pending.pop()
@@ -86,7 +87,9 @@ def list_relations(reader: Reader, sql: str) -> tuple[Relation, ...]:
             with suppress(RefusalError):  # A common table expression or a table-valued function.
                 own_columns = _read_columns(reader, query)
                 view_sql = "" if all(declared for _, declared in own_columns) else views.get(name, "")
-                relations[name] = Relation(name, own_columns, view_sql)
+                definitions = tables[name].columns if name in tables else ()
+                generated_names = frozenset(fold_name(each.name) for each in definitions if each.is_generated)
+                relations[name] = Relation(name, own_columns, view_sql, generated_names)
                 pending += _list_table_queries(view_sql) if view_sql else ()
     return tuple(relations.values())
 

@@ -52,6 +52,7 @@ class Relation(NamedTuple):
     columns: Columns
     view_sql: str
     """The query of a view that has computed columns, or else empty."""
+    generated_names: frozenset[str]
 
 
 class StoredColumn(NamedTuple):
@@ -81,14 +82,18 @@ class TypeResolver:
         self._function_types = function_types
         self._views: dict[str, exp.Expr] = {}
         self._parameter_types = dict(parameter_types)
+        self._implicit_columns: dict[str, list[str]] = {}
         catalog = Catalog("sqlite", {})
-        for table, columns, view_sql in tables:
+        for table, columns, view_sql, generated_names in tables:
             if view_sql:
                 with suppress(StatementError):
                     self._views[table] = parse_sql(view_sql, "sqlite")
                     translate_calls(self._views[table], "sqlite")
             definitions = (Column(fold_name(name), declared_type or "") for name, declared_type in columns)
             catalog.tables[table] = Table(table, tuple(definitions), ())
+            self._implicit_columns[table] = [
+                column.name for column in catalog.tables[table].columns if column.name not in generated_names
+            ]
         self._tables = catalog.tables
         """A column's declared type is a key of `RESULT_TYPES`."""
         self._names = NameResolver(catalog)
@@ -231,6 +236,10 @@ class TypeResolver:
                 return bool(results) and all(map(self._is_condition, results))
         return isinstance(value, CONDITION_NODES)
 
+    def list_implicit_columns(self, table: str) -> list[str]:
+        """Return the columns that an INSERT into `table` without a column list assigns."""
+        return self._implicit_columns.get(table, [])
+
     def find_columns(self, node: exp.Expr) -> Iterator[StoredColumn]:
         """Yield the columns in which `node` is stored, or with whose values it is compared."""
         return filter(None, map(self._find_source, self._list_counterparts(node)))
@@ -279,8 +288,9 @@ class TypeResolver:
         if isinstance(owner := row.parent, exp.Insert):
             target = get_target(owner)
             names = [column.name for column in owner.this.expressions]
-            for name in (names or self._names.list_columns(target) or [])[index : index + 1]:
-                yield StoredColumn(str(self._names.resolve_table(target)), name or "")
+            table = str(self._names.resolve_table(target))
+            for name in (names or self.list_implicit_columns(table))[index : index + 1]:
+                yield StoredColumn(table, name)
             return
         others = _list_other_operands(owner, row) if isinstance(owner, exp.Predicate) else []
         for other in (each for operand in (*others, row) for each in _list_rows(operand)):
