@@ -3,8 +3,9 @@
 import pytest
 from msgspec import structs
 
-from dejima.config.model import Share
-from dejima.protocol.messages import Delta
+from dejima.config.model import Settings, Share
+from dejima.database.chunks import unpack_changes
+from dejima.protocol.messages import ChunkReply, Delta, DeltaOffer
 from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
@@ -69,6 +70,37 @@ def check_secret_is_withheld(scenario, row_ids=(1,)):
 def test_filter_on_a_derived_column(relay_schema):
     share = share_columns("out", "secret", condition="is_hidden = 0")
     check_secret_is_withheld(create_scenario(relay_schema, share))
+
+
+@pytest.mark.parametrize("is_filter_at_b", [True, False])
+@pytest.mark.xfail(strict=True, reason="a serial trial drops awaited_groups and completing_groups")
+def test_dependent_chunks_await_the_flag(is_filter_at_b):
+    """Each chunk updates the counter at b, so they run serially."""
+    schema = SCHEMA + "".join(f"INSERT INTO item VALUES ({row_id}, 0, 1);" for row_id in range(2, 9))
+    counter = """CREATE TABLE counter (id INTEGER PRIMARY KEY, total INT); INSERT INTO counter VALUES (1, 0);
+        CREATE TRIGGER count_update AFTER UPDATE ON item BEGIN UPDATE counter SET total = total + 1; END;"""
+    notes, flags = share_columns("ab", "secret"), [share_columns(each, "is_public") for each in ("ad", "bd")]
+    output = share_columns("out", "secret", condition="is_public = 1")
+    wide_share = share_columns("be", "secret", "is_public")
+    scenario = create_rule_scenario(
+        Settings(large_transaction_rows=4, chunk_rows=2),
+        columns=("id", "value", "flag"),
+        a=(schema, notes, flags[0]),
+        b=(schema + counter, notes, flags[1], output if is_filter_at_b else wide_share),
+        c=(schema, share_columns("out", "secret")),
+        d=(schema, *flags),
+        **({} if is_filter_at_b else {"e": (schema, wide_share, output)}),
+    )
+    held = scenario.hold_messages(DeltaOffer, sender="d")
+    action = SqlAction(f"UPDATE item SET secret = {SECRET}, is_public = 0")
+    transaction = scenario.submit_transaction("a", action)
+    scenario.run_for(0.05)
+    scenario.release_messages(held)
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    parts = [delta.steps[0] for delta in scenario.list_messages(Delta, receiver="c")]
+    parts += [unpack_changes(reply.chunk) for reply in scenario.list_messages(ChunkReply, receiver="c")]
+    expected = {("entry", (row_id,), (row_id, 0, 0), None) for row_id in range(1, 9)}
+    assert {change for part in parts for change in part} == expected
 
 
 def test_path_through_a_group_that_the_relay_does_not_know():
