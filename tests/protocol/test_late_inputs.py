@@ -73,7 +73,6 @@ def test_filter_on_a_derived_column(relay_schema):
 
 
 @pytest.mark.parametrize("is_filter_at_b", [True, False])
-@pytest.mark.xfail(strict=True, reason="a serial trial drops awaited_groups and completing_groups")
 def test_dependent_chunks_await_the_flag(is_filter_at_b):
     """Each chunk updates the counter at b, so they run serially."""
     schema = SCHEMA + "".join(f"INSERT INTO item VALUES ({row_id}, 0, 1);" for row_id in range(2, 9))

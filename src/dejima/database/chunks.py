@@ -3,17 +3,17 @@
 import sys
 import zlib
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import chain, islice
 from typing import Any
 
 from msgspec import Raw, msgpack
 
-from dejima.changes import RowChange, SideEffects, is_key_update_marker
+from dejima.changes import RowChange, SideEffects, is_key_update_marker, merge_side_effects
 from dejima.config.model import Settings
 from dejima.database.backend import Operation
-from dejima.database.interface import Commit, Operations, Step
+from dejima.database.interface import Accepted, Commit, Operations, Step
 from dejima.database.key_changes import KeyChanges, list_key_changes
 from dejima.database.memory import MemoryBudget
 from dejima.database.refusals import TRANSACTION_TOO_LARGE, StepError, build_row_limit_error
@@ -151,16 +151,25 @@ class PackedEffects:
         self.changes: defaultdict[str, ChunkList] = defaultdict(create_list)
         self.side_effects: SideEffects = {}
         self.key_changes: dict[tuple[str, str], KeyChanges] = {}
+        self.awaited_groups: dict[str, tuple[str, ...]] = {}
+        self.completing_groups: dict[str, tuple[str, ...]] = {}
+        self.constrained_groups: tuple[str, ...] = ()
 
-    def add_step(
-        self, step: Step, operations: Operations, group_changes: Mapping[str, list[RowChange]]
-    ) -> None:
+    def add_step(self, step: Step, operations: Operations, result: Accepted) -> None:
         """Raise `StepError` if the sum of the steps exceeds a size limit."""
         self.operations.add_rows(operations)
         if self.exceeds_row_limit():
             raise build_row_limit_error(self._settings.max_changed_rows)
+        self.constrained_groups = tuple({*self.constrained_groups, *result.constrained_groups})
+        merge_side_effects(self.side_effects, (result.side_effects or {}).items())
+        for merged, added in (
+            (self.awaited_groups, result.awaited_groups),
+            (self.completing_groups, result.completing_groups),
+        ):
+            for group, inputs in (added or {}).items():
+                merged[group] = tuple(sorted({*inputs, *merged.get(group, ())}))
         incoming = dict(step.incoming)
-        for group, changes in group_changes.items():
+        for group, changes in result.changes.items():
             for part in list_key_changes(group, changes):
                 self.key_changes.setdefault((group, part.table), KeyChanges(group, part.table)).add_part(part)
             if changes == incoming.get(group):

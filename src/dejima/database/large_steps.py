@@ -8,7 +8,7 @@ from array import array
 from collections.abc import Sequence
 from functools import partial
 
-from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet, RowChange, merge_side_effects
+from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet, RowChange
 from dejima.config.model import Settings
 from dejima.database.chunks import (
     MAX_INLINE_BYTES,
@@ -51,24 +51,10 @@ class ConflictDetector:
 
 
 class TrialMerger(PackedEffects):
-    def __init__(self, settings: Settings) -> None:
-        super().__init__(settings)
-        self.awaited_groups: dict[str, tuple[str, ...]] = {}
-        self.completing_groups: dict[str, tuple[str, ...]] = {}
-        self.constrained_groups: tuple[str, ...] = ()
-
     def add_result(self, step: Step, result: Accepted, source_chunk: bytes = b"") -> None:
         """`source_chunk` is the packed form of `step`. An equal chunk of the result shares its memory."""
         self.known_chunks[source_chunk] = source_chunk
-        self.add_step(step, result.operations, result.changes)
-        self.constrained_groups = tuple({*self.constrained_groups, *result.constrained_groups})
-        merge_side_effects(self.side_effects, (result.side_effects or {}).items())
-        for merged, added in (
-            (self.awaited_groups, result.awaited_groups),
-            (self.completing_groups, result.completing_groups),
-        ):
-            for group, inputs in (added or {}).items():
-                merged[group] = tuple(sorted({*inputs, *merged.get(group, ())}))
+        self.add_step(step, result.operations, result)
 
     def build_trial(
         self,

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import structs
 
-from dejima.changes import RowChange, is_key_update_marker, merge_side_effects
+from dejima.changes import RowChange, is_key_update_marker
 from dejima.database.backend import Operation, SupportsSerialChunks
 from dejima.database.chunks import PackedEffects, unpack_changes
 from dejima.database.interface import Accepted, Refused, Step
@@ -57,8 +57,7 @@ class SerialChunkRunner:
                 return False
             if self._has_key_update(result, backend.operations[start:]):
                 return False  # Its marker depends on the first and the last image of the row.
-            self._effects.add_step(step, backend.operations[start:], result.changes)
-            merge_side_effects(self._effects.side_effects, (result.side_effects or {}).items())
+            self._effects.add_step(step, backend.operations[start:], result)
             for group, changes in result.changes.items():
                 for key_hash in _hash_keys(group, changes):
                     self._key_hashes[key_hash % _BUCKET_COUNT].append(key_hash)
