@@ -10,7 +10,6 @@ resynchronizing peer waits for one complete member of each group, or else for al
 stays fenced until `--lost-secret` gives them up. A resynchronization with a complete log keeps the neighbors' digests. Sending the
 digests to a joiner was rejected: they are stored by origin, so it would learn of writes in other groups.
 
-For one retention after a group is created by a reconfiguration, a resynchronization needs all its members. The ages use the system
-clock. Digests that only a member which has left held are still lost. Tests: `tests/operations/test_key_history.py`.
+This left the gaps of `bug-replaced-partner-forgets-keys.md` and `bug-downtime-expires-digest-gaps.md`. Tests: `tests/operations/test_key_history.py`.
 
 Cost: a resynchronization can need every member of a group. A join or a lost log adds one log record.

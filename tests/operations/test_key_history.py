@@ -107,7 +107,6 @@ def change_members(cluster, members, peers="abc", other_groups=(), **settings):
     cluster.start_all_nodes()
 
 
-@pytest.mark.xfail(strict=True, reason="a group whose other members all joined later counts as new")
 @pytest.mark.parametrize("member_lists", [("abc", "bc"), ("bc",)], ids=["two_changes", "one_change"])
 def test_peer_stays_fenced_if_its_partner_was_replaced(start_alliance, member_lists):
     cluster = start_alliance(create_item_alliance("ab"))

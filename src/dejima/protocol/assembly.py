@@ -267,6 +267,7 @@ class PeerAssembly:
             coordinator,
             self._key_recovery,
             self._digest_store.get_start_time,
+            self._digest_store.record_offer,
         )
         self.reconfiguration.listeners.append(self._router.clear_routes)
         links.has_database_problem = lambda: (

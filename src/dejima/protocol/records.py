@@ -152,6 +152,8 @@ class KeyDigestGaps(_Record, tag=19):
     """By group that it has joined. Infinite while it joins."""
     loss_time: float = 0.0
     """Of the last resynchronization that followed the loss of its log."""
+    earlier_members: dict[str, tuple[str, ...]] = {}
+    """By group, the members that could write in it before this peer joined."""
 
 
 class PendingResults(Struct, array_like=True, gc=False):

@@ -39,7 +39,7 @@ class KeyDigestReply(_Message, tag=103):
     end_block: int
     """The number of blocks that remain to be requested."""
     joined_groups: tuple[str, ...] = ()
-    """The common groups that the sender has joined within the retention, so that it may lack digests."""
+    """The groups that the sender joined after the receiver and within the retention. It may lack digests."""
     has_lost_digests: bool = False
     """The sender has lost its log within the retention."""
 

@@ -43,7 +43,7 @@ class KeyRecovery:
     def check_group(self, group: str, members: Collection[str]) -> bool:
         """Return whether the digests that the other `members` have sent are all that `group` has.
 
-        Fence the peer if every member has answered, and the digests were lost with one of them.
+        Fence the peer if every member has answered, and each has lost its log or joined after this peer.
         """
         replies = [self._last_replies[member] for member in members if member in self._last_replies]
         if self._fencing.may_lose_keys or any(
@@ -52,10 +52,12 @@ class KeyRecovery:
             return True
         if len(replies) < len(members):
             return False
-        if any(reply.has_lost_digests for reply in replies):
+        if replies:
+            has_lost_digests = any(reply.has_lost_digests for reply in replies)
+            cause = "one has lost its log too" if has_lost_digests else "its earlier partners have left"
             self._fencing.fence_peer(
                 f"resynchronization failed: no member of group {group} has all digests of this peer's "
-                "idempotency keys, because one has lost its log too; repeat it with --lost-secret"
+                f"idempotency keys, because {cause}; repeat it with --lost-secret"
             )
         return not self._fencing.fence_reason
 

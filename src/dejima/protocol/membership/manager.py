@@ -75,7 +75,9 @@ class Reconfiguration:
         coordinator: Coordinator,
         key_recovery: KeyRecovery,
         get_history_start_time: Callable[[str], float],
+        record_offer: Callable[[str, messages.GroupOffer], None],
     ) -> None:
+        self._record_offer = record_offer
         self._roster = roster
         self._clock = clock
         self._jobs = jobs
@@ -222,7 +224,7 @@ class Reconfiguration:
 
     def create_handlers(self) -> dict[type, _Handler]:
         return {
-            messages.GroupOffer: self._wrap_handler(self._negotiator.handle_offer),
+            messages.GroupOffer: self._wrap_handler(self._handle_offer),
             messages.SwitchRequest: self._wrap_handler(self._handle_switch_request),
             messages.CopyRequest: self._wrap_handler(self._handle_copy_request),
             messages.CopyChunk: self._handle_chunk,
@@ -239,6 +241,10 @@ class Reconfiguration:
                 handler(sender, message)
 
         return handle_message
+
+    def _handle_offer(self, sender: str, offer: messages.GroupOffer) -> None:
+        self._record_offer(sender, offer)
+        self._negotiator.handle_offer(sender, offer)
 
     def _handle_switch_request(self, sender: str, request: SwitchRequest) -> None:
         proposal = self.proposals.get(request.group)

@@ -14,9 +14,9 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.decision.fencing import Fencing
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.key_digests import DIGEST_BYTES
-from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.groups import MEMBER_STAGES, Groups
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Stage
+from dejima.protocol.messages import GroupOffer, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import KeyDigestGaps, KeyDigestsSaved
 from dejima.protocol.recovery_messages import KeyDigestReply, KeyDigestRequest
@@ -59,16 +59,29 @@ class KeyDigestStore:
         self._record_joins()
         return max(self._gaps.join_times.get(group, 0.0), self._gaps.loss_time)
 
+    def record_offer(self, sender: str, offer: GroupOffer) -> None:
+        """Log that `sender` is in a started group without this peer. No join precedes the offers of all."""
+        record, members = self._groups.records.get(offer.group), self._gaps.earlier_members
+        is_joining = record is not None and record.stage in (Stage.INITIAL, Stage.JOINING, Stage.COPYING)
+        is_earlier = offer.nonce != 0 and offer.stage in MEMBER_STAGES and not offer.is_receiver_member
+        if is_joining and is_earlier and sender not in (known := members.get(offer.group, ())):
+            self._set_gaps(replace(self._gaps, earlier_members=members | {offer.group: (*known, sender)}))
+
+    def _set_gaps(self, gaps: KeyDigestGaps) -> None:
+        if gaps != self._gaps:
+            self._gaps = gaps
+            self._outbox.log(gaps)
+
     def _record_joins(self) -> None:
-        join_times = dict(self._gaps.join_times)
+        join_times, earlier_members = dict(self._gaps.join_times), dict(self._gaps.earlier_members)
         for name, record in self._groups.records.items():
             if record.stage in (Stage.JOINING, Stage.COPYING):
                 join_times[name] = math.inf
             elif join_times.get(name) == math.inf:
                 join_times[name] = self._clock.wall_time
-        if join_times != self._gaps.join_times:
-            self._gaps = replace(self._gaps, join_times=join_times)
-            self._outbox.log(self._gaps)
+            if record.stage is Stage.LEFT:
+                earlier_members.pop(name, None)
+        self._set_gaps(replace(self._gaps, join_times=join_times, earlier_members=earlier_members))
 
     def handle_request(self, sender: str, request: KeyDigestRequest) -> None:
         if self._fencing.is_current or self._fencing.is_resynchronizing:
@@ -102,7 +115,7 @@ class KeyDigestStore:
         joined_groups = tuple(
             name
             for name, join_time in self._gaps.join_times.items()
-            if join_time > start_time and origin in self._groups.records[name].definition.members
+            if join_time > start_time and origin in self._gaps.earlier_members.get(name, ())
         )
         has_lost_digests = self._gaps.loss_time > max(0.0, start_time)
         end_block = start_block if any(blocks) else 0
