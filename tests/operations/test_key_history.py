@@ -151,7 +151,6 @@ def test_member_of_a_new_group_recovers_its_keys(start_alliance, name):
     assert cluster.query_rows(name, SELECT_VALUE) == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, reason="the age of a lost digest is measured by the system clock")
 def test_downtime_does_not_end_the_retention_of_lost_digests(start_alliance, tmp_path, monkeypatch):
     cluster = start_alliance(create_item_alliance("ab"))
     cluster.commit_transaction("b", INCREMENT, idempotency_key="payment")

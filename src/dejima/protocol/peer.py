@@ -51,6 +51,10 @@ class Peer(PeerAssembly):
         """Tell how many trial jobs the driver can run at once without slowing each other."""
         self._runner.concurrent_job_count = job_count
 
+    def set_retention_clock(self, read_time: Callable[[], float]) -> None:
+        """Tell by which clock the database expires results, unless it is the wall time."""
+        self._digest_store.read_retention_time = read_time
+
     def discard_when_ready(self, transaction_ids: Iterable[str]) -> None:
         """Roll back prepared transactions without a log record, once the log is known to be complete."""
         self._unlogged_prepared_ids += transaction_ids

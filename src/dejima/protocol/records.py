@@ -154,6 +154,10 @@ class KeyDigestGaps(_Record, tag=19):
     """Of the last resynchronization that followed the loss of its log."""
     earlier_members: dict[str, tuple[str, ...]] = {}
     """By group, the members that could write in it before this peer joined."""
+    retention_join_times: dict[str, float] = {}
+    """`join_times` as readings of the `RetentionClock`."""
+    retention_loss_time: float = 0.0
+    """A reading of the `RetentionClock` at the first start after `loss_time`, or 0.0 before that start."""
 
 
 class PendingResults(Struct, array_like=True, gc=False):

@@ -117,6 +117,7 @@ async def start_peer(
     )
     peer = Peer(files, managed_database, scans, recovery.state, secret, Random(), time.time())
     peer.set_trial_concurrency(1 + launch.trial_workers)  # The server runs one job while workers compute.
+    peer.set_retention_clock(recovery.clock.read_time)
     peer.discard_when_ready(storage.unlogged_prepared_ids)
     peer.reconfiguration.set_script_check(_is_script_current)
     path = get_replaced_rows_path(launch.data_directory)

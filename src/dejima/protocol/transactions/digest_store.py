@@ -1,6 +1,7 @@
 """Keeps the key digests of neighbors' writes, in numbered blocks that expire as stored results do."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from hashlib import blake2b
@@ -41,6 +42,8 @@ class KeyDigestStore:
 
     def __post_init__(self) -> None:
         self._unapplied_blocks: dict[str, bytes] = {}
+        self.read_retention_time: Callable[[], float] = lambda: self._clock.wall_time
+        """The clock by which stored results expire, and with them the gaps in the digests."""
         self._groups.listeners.append(self._record_joins)
 
     def add_digests(self, digests_by_origin: dict[str, bytes]) -> None:
@@ -73,15 +76,30 @@ class KeyDigestStore:
             self._outbox.log(gaps)
 
     def _record_joins(self) -> None:
-        join_times, earlier_members = dict(self._gaps.join_times), dict(self._gaps.earlier_members)
+        gaps, records, retention_time = self._gaps, self._groups.records, self.read_retention_time()
+        self._set_gaps(
+            replace(
+                gaps,
+                join_times=self._update_join_times(gaps.join_times, self._clock.wall_time),
+                earlier_members={
+                    name: members
+                    for name, members in gaps.earlier_members.items()
+                    if name not in records or records[name].stage is not Stage.LEFT
+                },
+                retention_join_times=self._update_join_times(gaps.retention_join_times, retention_time),
+                retention_loss_time=gaps.retention_loss_time or (retention_time if gaps.loss_time else 0.0),
+            )
+        )
+
+    def _update_join_times(self, join_times: dict[str, float], now: float) -> dict[str, float]:
+        """Return `join_times` with infinity for each running join, and `now` for each that has ended."""
+        join_times = dict(join_times)
         for name, record in self._groups.records.items():
             if record.stage in (Stage.JOINING, Stage.COPYING):
                 join_times[name] = math.inf
             elif join_times.get(name) == math.inf:
-                join_times[name] = self._clock.wall_time
-            if record.stage is Stage.LEFT:
-                earlier_members.pop(name, None)
-        self._set_gaps(replace(self._gaps, join_times=join_times, earlier_members=earlier_members))
+                join_times[name] = now
+        return join_times
 
     def handle_request(self, sender: str, request: KeyDigestRequest) -> None:
         if self._fencing.is_current or self._fencing.is_resynchronizing:
@@ -111,13 +129,13 @@ class KeyDigestStore:
         blocks = [first or second for first, second in zip(unapplied_blocks, stored_blocks, strict=True)]
         digests = b"".join([latest_digests, *filter(None, blocks)])
         self._record_joins()
-        start_time = self._clock.wall_time - self._roster.alliance.settings.idempotency_retention_seconds
+        start_time = self.read_retention_time() - self._roster.alliance.settings.idempotency_retention_seconds
         joined_groups = tuple(
             name
-            for name, join_time in self._gaps.join_times.items()
+            for name, join_time in self._gaps.retention_join_times.items()
             if join_time > start_time and origin in self._gaps.earlier_members.get(name, ())
         )
-        has_lost_digests = self._gaps.loss_time > max(0.0, start_time)
+        has_lost_digests = self._gaps.retention_loss_time > max(0.0, start_time)
         end_block = start_block if any(blocks) else 0
         self._outbox.send(
             origin, KeyDigestReply(request.nonce, digests, end_block, joined_groups, has_lost_digests)
