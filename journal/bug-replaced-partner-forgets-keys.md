@@ -12,8 +12,8 @@ A joiner now logs which members already had the group started without it. Their 
 a gap only to these members. The peer stays fenced if every other member reports one. Fencing whenever all had joined recently was
 rejected: every resynchronization in a new group would have needed `--lost-secret`.
 
-Cost: for one retention after its last earlier partner's successor has joined, a peer that loses its log needs `--lost-secret`, even if
-it never used a key. A join logs one record per earlier member. `KeyDigestGaps`, which no release has, gets a field. A resynchronization
+Cost: if all its partners joined after it and within the retention, a peer that loses its log needs `--lost-secret`, even if it
+never used a key. A join logs one record per earlier member. `KeyDigestGaps`, which no release has, gets a field. A resynchronization
 in a new group no longer needs all members.
 
 Still open: if the whole group was removed, or all its other members are evicted, the peer's files name no member to ask, and the keys

@@ -182,16 +182,13 @@ def test_missing_digests_do_not_matter_after_the_retention(start_alliance, has_l
     assert cluster.query_rows("b", SELECT_VALUE) == [(1,)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the members of a removed group are not asked for digests"
-)
+@pytest.mark.xfail(strict=True, reason="the members of a removed group are not asked for digests")
 def test_key_of_a_removed_group_does_not_run_again(start_alliance):
     cluster = start_alliance(create_item_alliance("ab"))
     cluster.commit_transaction("b", INCREMENT, idempotency_key="payment")
     change_members(cluster, "", other_groups=["bc"])
 
     resynchronize_from_nothing(cluster, "b")
-    with suppress(DejimaError):  # Staying fenced is correct too.
-        cluster.start_node("b")
-        cluster.commit_when_available("b", INCREMENT, idempotency_key="payment")
+    cluster.start_node("b")
+    cluster.commit_when_available("b", INCREMENT, idempotency_key="payment")
     assert cluster.query_rows("c", SELECT_VALUE) == [(1,)]
