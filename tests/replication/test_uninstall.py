@@ -3,8 +3,6 @@
 import sqlite3
 from contextlib import closing
 
-import pytest
-
 from tests.replication.test_standby_addresses import start_replicated_cluster
 from tests.support.clusters import run_command
 from tests.support.replicas import REPLICAS, find_primary, wait_until_in_sync
@@ -22,7 +20,6 @@ def stop_replicas(cluster, primary):
             cluster.stop_node(name)
 
 
-@pytest.mark.xfail(strict=True, reason="uninstall does not ask the witnesses")
 def test_uninstall_is_refused_at_a_replaced_primary(start_alliance):
     cluster = start_replicated_cluster(start_alliance)
     former_primary = wait_until_in_sync(cluster)
@@ -42,7 +39,6 @@ def test_uninstall_is_refused_at_a_replaced_primary(start_alliance):
         assert connection.execute("DELETE FROM note RETURNING id").fetchall() == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, reason="uninstall does not ask the witnesses")
 def test_uninstall_without_witnesses_needs_discard_log(start_alliance):
     cluster = start_replicated_cluster(start_alliance)
     primary = wait_until_in_sync(cluster)

@@ -111,9 +111,12 @@ def uninstall_peer(
     """Remove a stopped peer from its database, and erase its log and mirror. The member's rows stay."""
     from dejima.server import maintenance
     from dejima.tools.endpoints import find_latest_launch, list_other_replicas
+    from dejima.tools.last_primary import check_last_primary
 
     launch = find_latest_launch(directory, name, data_directory, must_be_stopped=True)
     standbys = list_other_replicas(directory, launch, data_directory)
+    if 1 + len(standbys) < launch.replica_count and not discard_log:
+        check_last_primary(launch)
     result = maintenance.uninstall_peer(launch, standbys, discards_log=discard_log)
     if result.origin_readers:
         typer.echo(
@@ -132,5 +135,5 @@ def uninstall_peer(
         typer.echo("The log and the mirror are erased.")
     for path in result.kept_paths:
         typer.echo(f"Kept {path}, which may be the only copy of some rows. Delete it yourself.")
-    if launch.replica_count > 1:
+    if launch.replica_count > 1 and not result.cause:
         typer.echo(f"Delete the data directory of each replica except {launch.data_directory}.")
