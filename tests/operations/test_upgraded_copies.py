@@ -29,7 +29,6 @@ def start_release(run_release, request, tmp_path):  # noqa: F811
     return start_cluster
 
 
-@pytest.mark.xfail(strict=True, reason="the upgrade keeps the snapshot")
 @pytest.mark.parametrize("has_mirror_process", [False, True])
 def test_upgrade_replaces_an_incomplete_snapshot(run_release, start_release, has_mirror_process):  # noqa: F811
     alliance = create_note_alliance("ab", **({"mirror": allocate_address()} if has_mirror_process else {}))

@@ -90,11 +90,19 @@ def recover_database(
             _restore_database([mirror], database_path, replay_snapshot, str(error))
         recovery = _open_and_replay(open_database, local, state, None, mirror)._replace(is_restored=True)
     try:
-        refresh_snapshot(mirror, database_path, mirror_frame_lag)
+        refresh_snapshot(mirror, database_path, mirror_frame_lag, is_forced=has_log and _is_upgrade(state))
     except BaseException:
         recovery.database.close()
         raise
     return recovery._replace(was_mirror_current=mirror is not None and has_log and mirror_frame_lag <= 1)
+
+
+def _is_upgrade(state: RecoveredState) -> bool:
+    """Earlier releases did not log the rows of a table that became managed, so their snapshots may lack some.
+
+    The database of a fenced peer may be older than the snapshot. Its resynchronization stores a new one.
+    """
+    return not (state.identity.fence_reason or (state.header and state.header.history.first_start_time))
 
 
 def _reconcile_logs(local: LogCopy, mirror: LogCopy) -> int:
@@ -189,10 +197,16 @@ def _restore_database(
     refuse_outdated_tables(database_path)
 
 
-def refresh_snapshot(mirror: Mirror | None, database_path: Path | None, mirror_frame_lag: int = 0) -> None:
+def refresh_snapshot(
+    mirror: Mirror | None, database_path: Path | None, mirror_frame_lag: int = 0, *, is_forced: bool = False
+) -> None:
     """A crash leaves the mirror at most one frame behind. One that lacked more was detached or replaced."""
     if mirror is None or database_path is None:
         return
-    if mirror_frame_lag > 1 or mirror.describe_snapshot() != compute_schema_digest(database_path):
+    if (
+        is_forced
+        or mirror_frame_lag > 1
+        or mirror.describe_snapshot() != compute_schema_digest(database_path)
+    ):
         mirror.store_snapshot(database_path)
         logger.info("snapshot_stored")
