@@ -15,7 +15,6 @@ VIEW = "SELECT id, value FROM item WHERE {}"
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 
 
-@pytest.mark.xfail(strict=True, reason="the error blames peer.toml")
 @pytest.mark.parametrize("run_release", ["683fc72"], indirect=True)
 def test_start_with_a_migration_names_the_steps(run_release, request, tmp_path, postgresql_url):  # noqa: F811
     alliance, directory = create_item_alliance("ab"), tmp_path / "alliance"

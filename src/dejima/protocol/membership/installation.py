@@ -69,6 +69,18 @@ def check_no_new_migration(files: Files, applied_digests: Collection[bytes]) -> 
         raise ConfigurationError(get_migration_file(files.config), "SQL", cause, fix)
 
 
+def _create_recorded_share_error(files: Files, error: ConfigurationError) -> ConfigurationError:
+    """`error` names peer.toml, which may no longer have that share."""
+    cause = (
+        f"its check needs the shares in effect, and one of them does not compile: {error.key}: {error.cause}"
+    )
+    fix = (
+        "move the file away, and start with shares that fit the current schema; "
+        "once the peer is ready, put the file back with the shares that need it, and reconfigure"
+    )
+    return ConfigurationError(get_migration_file(files.config), "SQL", cause, fix)
+
+
 def _take_verdict(check: Scan[MigrationVerdict]) -> MigrationVerdict | None:
     try:
         return check.take_result()
@@ -137,7 +149,13 @@ class Installer:
             if not is_new_log:  # A resynchronization has no records, and needs its shares before the script.
                 files = plan.describe_records(self._groups.records, files)
         yield from self._log_partitions()  # A detached partition may become a managed table.
-        yield from self.install_files(files, Stage.INITIAL if is_new_log else Stage.JOINING, is_serving=False)
+        stage = Stage.INITIAL if is_new_log else Stage.JOINING
+        try:
+            yield from self.install_files(files, stage, is_serving=False)
+        except ConfigurationError as error:
+            if not is_new_log and self._needs_migration(files) and error.key.startswith("shares["):
+                raise _create_recorded_share_error(files, error) from error
+            raise
         self._outbox.log(self.record)
 
     def get_uninstalled_start_files(self) -> Files | None:
