@@ -1,7 +1,9 @@
 """Parameters that a member misreads."""
 
+import asyncio
 from datetime import time
 
+import asyncpg
 import psycopg
 import pytest
 
@@ -36,3 +38,15 @@ def test_uuid_parameter_equals_a_computed_text_in_mixed_case(connection):  # noq
 def test_postgresql_query_with_a_malformed_parameter_is_invalid(cluster):  # noqa: F811
     body = {"sql": "SELECT id FROM entry WHERE id = :id", "parameters": {"id": "abc"}}
     assert cluster.send_request("b", "POST", "/v1/query", json=body).json()["status"] == "invalid"
+
+
+@mark_sqlite_failure("The description of a result column ignores the `::` cast of a parameter")
+def test_selected_parameter_has_the_type_of_its_cast(url):  # noqa: F811
+    async def fetch_value():
+        driver_connection = await asyncpg.connect(url)
+        try:
+            return await driver_connection.fetchval("SELECT $1::int", 1)
+        finally:
+            await driver_connection.close()
+
+    assert asyncio.run(fetch_value()) == 1
