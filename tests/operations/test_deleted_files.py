@@ -145,3 +145,37 @@ def test_publication_installs_no_share_of_a_replaced_reload(start_alliance):
 
     assert cluster.get_status("a")["changes"] == {}
     cluster.commit_when_available("a", "UPDATE item SET value = 7 WHERE id = 8")
+
+
+@pytest.mark.parametrize(
+    ("view", "expected_code"),
+    [
+        pytest.param(ITEM_VIEW, "committed", id="restored", marks=pytest.mark.xfail(strict=True)),
+        pytest.param(f"{ITEM_VIEW} WHERE id < 5", "share_withdrawn", id="edited"),
+        pytest.param(None, "share_withdrawn", id="unreadable"),
+    ],
+)
+def test_takeover_after_a_deleted_script_withdraws_unless_the_view_is_restored(
+    start_alliance, view, expected_code
+):
+    cluster, standby = start_with_notes(start_alliance), REPLICAS[1]
+    cluster.alliance.peers["a"]["min_log_copies"] = 1
+    cluster.add_standbys("a", 1)
+    assert wait_until_in_sync(cluster, REPLICAS[:2]) == "a"
+    peer_file = get_script_file(cluster, standby).with_name("peer.toml")
+    original_text = peer_file.read_text()
+    peer_file.write_text(original_text.replace(ITEM_VIEW, f"{ITEM_VIEW} WHERE id < 5"))
+    get_script_file(cluster, standby).write_text(SCRIPT)
+    assert cluster.reload_node(standby) == "credentials_reloaded"
+    get_script_file(cluster, standby).unlink()
+    peer_file.write_text(original_text.replace(ITEM_VIEW, view) if view else "[")
+    cluster.commit_when_available("a", DELETE_DUPLICATE)
+    assert wait_until_in_sync(cluster, REPLICAS[:2]) == "a"
+
+    cluster.kill_node("a")
+
+    wait_for_installation(cluster, find_primary(cluster, [standby]))
+    cluster.commit_when_available("b", INCREMENT)
+    outcome = cluster.submit_transaction(standby, "UPDATE item SET value = 7 WHERE id = 8")
+    assert (outcome["error"]["code"] if "error" in outcome else outcome["status"]) == expected_code
+    assert list_note_ids(cluster, standby) == [1, 3]

@@ -211,3 +211,21 @@ def test_replay_stops_at_a_column_that_was_replaced_after_a_restore(cluster, tmp
     database.restore_copy(dump)
     with pytest.raises(DejimaError, match="drop column remark of table ride"):
         cluster.start_node("a")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the replay skips the first header")
+def test_replay_stops_at_a_column_that_was_replaced_in_two_stops(cluster, tmp_path):
+    cluster.commit_when_available("a", "UPDATE ride SET remark = 'erased'")
+    database = list_storage_parts(cluster, "a")["database"]
+    dump = database.save_copy(tmp_path / "dump")
+    for sql in REPLACE_COLUMN.split(";"):
+        cluster.stop_node("a")
+        with cluster.connect_database("a") as direct:
+            direct.execute(sql)
+        cluster.start_node("a")
+    cluster.commit_when_available("a", INSERT)
+    cluster.stop_node("a")
+
+    database.restore_copy(dump)
+    with pytest.raises(DejimaError, match="table ride"):
+        cluster.start_node("a")

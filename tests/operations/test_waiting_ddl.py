@@ -104,3 +104,31 @@ def test_start_rolls_back_a_prepared_transaction_that_blocks_a_superuser(start_a
         cluster.start_node("a")
 
         wait_until(lambda: not monitor.execute(PREPARED_QUERY).fetchall())
+
+
+@pytest.mark.xfail(strict=True, reason="The start cancels only statements that wait for a table lock")
+def test_start_cancels_a_transaction_that_waits_for_a_row_after_ddl(start_alliance):
+    alliance = create_note_alliance("ab", database="postgresql", exempt_tables=["note", "report"])
+    alliance.schemas["a"] += "CREATE TABLE report (id serial PRIMARY KEY);"
+    cluster = start_alliance(alliance)
+    cluster.stop_node("a")
+    url, insert = find_peer_launch(cluster.directory, "a").database_url, "INSERT INTO note VALUES (1)"
+    prepare_marker(url, "aborted", insert)
+
+    with send_waiting_statement(url, f"ALTER TABLE report ADD body text; {insert}") as (monitor, _):
+        cluster.start_node("a")
+
+        wait_until(lambda: not monitor.execute(PREPARED_QUERY).fetchall())
+
+
+def test_start_keeps_a_transaction_that_waits_for_a_row_without_ddl(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab", database="postgresql", exempt_tables=["note"]))
+    cluster.stop_node("a")
+    url = find_peer_launch(cluster.directory, "a").database_url
+    prepare_marker(url, "aborted", "INSERT INTO note VALUES (1, 'aborted')")
+    sql = "CREATE TEMP TABLE draft (id int); INSERT INTO note VALUES (1, 'direct')"
+
+    with send_waiting_statement(url, sql) as (monitor, _):
+        cluster.start_node("a")
+
+        wait_until(lambda: monitor.execute("SELECT body FROM note").fetchall() == [("direct",)])

@@ -1,0 +1,36 @@
+"""A peer starts with a new migration.sql, and with table lists that describe the schema after it."""
+
+import pytest
+
+from dejima.errors import DejimaError
+from tests.operations.test_deleted_files import get_script_file, wait_for_installation
+from tests.operations.test_reconfigure import INCREMENT, crash_node
+from tests.support.alliances import create_note_alliance
+
+
+@pytest.mark.xfail(strict=True, raises=DejimaError, reason="the start checks the list before the script")
+@pytest.mark.parametrize("key", ["exempt_tables", "managed_tables"])
+def test_start_runs_a_script_that_creates_a_listed_table(start_alliance, key):
+    cluster = start_alliance(create_note_alliance("ab"), deployed=True)
+    cluster.stop_node("a")
+    cluster.alliance.peers["a"][key] = ["scratch"]
+    cluster.write_configuration("a")
+    get_script_file(cluster).write_text("CREATE TABLE scratch (id INTEGER PRIMARY KEY)")
+
+    cluster.start_node("a")
+
+    assert wait_for_installation(cluster) == ""
+    cluster.commit_when_available("a", INCREMENT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start installs the list before the script")
+def test_start_with_a_refused_script_releases_no_table(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab", managed_tables=["note"]), deployed=True)
+    cluster.alliance.peers["a"]["managed_tables"] = "shared"
+    cluster.write_configuration("a")
+    get_script_file(cluster).write_text("DROP TABLE typo")
+
+    crash_node(cluster, "a")
+
+    assert "typo" in wait_for_installation(cluster)
+    assert cluster.submit_transaction("a", "INSERT INTO note VALUES (1, 'x')")["status"] == "committed"
