@@ -25,5 +25,12 @@ meanwhile, as during any pending change. Unmeasured.
 
 Tests: `test_start_with_a_refused_migration_sends_no_withdrawn_row` and `test_withdrawal_of_a_refused_start_lasts_until_a_reload_succeeds`.
 
+**Regression.** An independent tester (a model), starts, found that this stopped a group after a takeover. The standbys had loaded an edited
+view and a script that the primary refused. The operator restored all files, but reloaded only the primary. The promoted standby then answered
+`share_withdrawn` until a reload. A takeover whose new script is no longer on disk now reads the files there. If they have the agreed views and
+members, it starts with the recorded shares and their table lists. Forgetting the withdrawal whenever the script is gone was rejected by reading:
+the operator may have deleted only the script. Such a takeover reads the files once more (unmeasured). Files that are restored after the takeover
+still need a reload. Test: `test_takeover_after_a_deleted_script_withdraws_unless_the_view_is_restored` in `tests/operations/test_deleted_files.py`.
+
 **From reading, not reproduced.** Two other paths fall back to the recorded shares without keeping a withdrawal: a promoted standby whose
 rules no longer compile, and a reload whose migration has committed when its other files are refused.

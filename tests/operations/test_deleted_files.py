@@ -150,7 +150,7 @@ def test_publication_installs_no_share_of_a_replaced_reload(start_alliance):
 @pytest.mark.parametrize(
     ("view", "expected_code"),
     [
-        pytest.param(ITEM_VIEW, "committed", id="restored", marks=pytest.mark.xfail(strict=True)),
+        pytest.param(ITEM_VIEW, "committed", id="restored"),
         pytest.param(f"{ITEM_VIEW} WHERE id < 5", "share_withdrawn", id="edited"),
         pytest.param(None, "share_withdrawn", id="unreadable"),
     ],

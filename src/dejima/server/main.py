@@ -63,6 +63,7 @@ async def _serve(
 ) -> None:
     async with AsyncExitStack() as resources:
         process = NodeProcess(launch, resources, inherited_files)
+        process.load_launch = load_launch
         gc.freeze()
         gc.enable()  # The syntax trees of compiled rules are cyclic garbage, and would fragment the heap.
         await _start_role(process, process.launch)

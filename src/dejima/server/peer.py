@@ -9,6 +9,8 @@ from importlib import import_module
 from pathlib import Path
 from random import Random
 
+from msgspec.structs import replace
+
 from dejima.api.certificate import replace_client_key
 from dejima.api.server import ClientApis
 from dejima.config.document import read_text
@@ -17,9 +19,9 @@ from dejima.config.launch import Launch, PeerLaunch
 from dejima.config.model import PeerConfig
 from dejima.database.connect import get_dialect, get_sqlite_path
 from dejima.database.managed import ManagedDatabase
-from dejima.errors import ConfigurationError
-from dejima.protocol.membership.installation import get_migration_file
-from dejima.protocol.membership.plan import Files, describe_records
+from dejima.errors import ConfigurationError, DejimaError
+from dejima.protocol.membership.installation import get_migration_file, is_applied
+from dejima.protocol.membership.plan import Files, describe_records, needs_switch
 from dejima.protocol.peer import Peer
 from dejima.protocol.recovery import RecoveredState
 from dejima.replication.monitors import watch_database_server, watch_server_replies
@@ -68,6 +70,32 @@ def _is_script_current(config: PeerConfig) -> bool:
         return read_text(Path(get_migration_file(config))) == config.migration_sql
     except ConfigurationError:
         return False
+
+
+def _discard_reverted_edits(process: NodeProcess, state: RecoveredState, files: Files) -> Files:
+    """Drop the edits that came with a deleted or edited new script, if the files on disk have the agreed views.
+
+    The result keeps `migration_sql`, so that the installer reports its refusal.
+    """
+    if not state.installed or is_applied(files, state.installed.migration_digests):
+        return files
+    if _is_script_current(files.config):
+        return files
+    try:
+        launch = process.load_launch()
+    except (DejimaError, OSError):
+        return files
+    assert isinstance(launch, PeerLaunch)
+    disk_files = Files(launch.alliance, launch.peer)
+    if any(needs_switch(each, disk_files.create_target(name, each)) for name, each in state.groups.items()):
+        return files
+    config = replace(
+        files.config,
+        managed_tables=launch.peer.managed_tables,
+        exempt_tables=launch.peer.exempt_tables,
+        function_tables=launch.peer.function_tables,
+    )
+    return describe_records(state.groups, files._replace(config=config))
 
 
 def _install_files(
@@ -125,7 +153,7 @@ async def start_peer(
         path, scans.get_catalog(), rows
     )
     install_files = partial(_install_files, peer, managed_database, recovery.state, primary is not None)
-    install_files(files)
+    install_files(_discard_reverted_edits(process, recovery.state, files))
     if primary is not None:
         primary.read_retention_time = recovery.clock.read_time
         primary.has_database.set()

@@ -76,6 +76,8 @@ class NodeProcess:
         self.owner = get_directory_owner(launch)
         self.failure: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         """Setting a result stops the process."""
+        self.load_launch: Callable[[], Launch] = lambda: launch
+        """Reads the files on disk without installing them. It may raise `DejimaError` or `OSError`."""
         self.is_ready: Callable[[], bool] = lambda: True
         self.get_fence_reason: Callable[[], str] = lambda: ""
         self.drain: Callable[[], Awaitable[None]] | None = None

@@ -50,7 +50,7 @@ def _list_migration_digests(files: Files) -> tuple[bytes, ...]:
     return (blake2b(content, digest_size=16).digest(),) if script.strip() else ()
 
 
-def _is_applied(files: Files, applied_digests: Collection[bytes]) -> bool:
+def is_applied(files: Files, applied_digests: Collection[bytes]) -> bool:
     """Logs of earlier releases have digests that ignore all white space."""
     text = " ".join((files.config.migration_sql or "").split())
     earlier_digest = blake2b(text.encode(), digest_size=16).digest()
@@ -63,7 +63,7 @@ def get_migration_file(config: PeerConfig) -> str:
 
 def check_no_new_migration(files: Files, applied_digests: Collection[bytes]) -> None:
     """Raise `ConfigurationError` unless the migration.sql of `files`, if any, is known to have run."""
-    if not _is_applied(files, applied_digests):
+    if not is_applied(files, applied_digests):
         cause = "the peer begins a new log, and has no record of whether its database includes this script"
         fix = "move the file away; to run it, put it back once the peer is ready, and reconfigure"
         raise ConfigurationError(get_migration_file(files.config), "SQL", cause, fix)
@@ -328,7 +328,7 @@ class Installer:
                     raise
 
     def _needs_migration(self, files: Files) -> bool:
-        return not _is_applied(files, self.record.migration_digests)
+        return not is_applied(files, self.record.migration_digests)
 
     def _list_views(self, files: Files) -> list[MigrationView]:
         """Return the views whose rows the migration must preserve, each with its edited form."""
