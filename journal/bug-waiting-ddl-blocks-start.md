@@ -13,6 +13,10 @@ general, because their outcome may be known only to other nodes.
 **Fix.** A start and a takeover first cancel the statements that wait for a table lock of the peer's own prepared transactions.
 Canceling only in `take_over` did not end the hang of a takeover, which first waits for the standby's thread that compiles the rules.
 
+**Follow-up.** The same part's next tester (a model) found that a direct transaction also blocked the start if it had run `ALTER TABLE` and then
+waited for a prepared row. The peer now cancels such a wait too, if the transaction has an `ACCESS EXCLUSIVE` lock on a relation that is not
+temporary. By reading, the lock remains if a savepoint follows the DDL, or if the transaction queues behind another waiter for the row.
+
 **Cost.** The DDL fails with 57014, and must be repeated. Each opening of the database as its writer runs one more query. Unmeasured.
 
 **Still open.** A role cannot cancel a superuser's statement, or another role's without `pg_signal_backend`. The peer then logs

@@ -106,7 +106,6 @@ def test_start_rolls_back_a_prepared_transaction_that_blocks_a_superuser(start_a
         wait_until(lambda: not monitor.execute(PREPARED_QUERY).fetchall())
 
 
-@pytest.mark.xfail(strict=True, reason="The start cancels only statements that wait for a table lock")
 def test_start_cancels_a_transaction_that_waits_for_a_row_after_ddl(start_alliance):
     alliance = create_note_alliance("ab", database="postgresql", exempt_tables=["note", "report"])
     alliance.schemas["a"] += "CREATE TABLE report (id serial PRIMARY KEY);"

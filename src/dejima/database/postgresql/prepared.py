@@ -40,8 +40,16 @@ JOIN pg_catalog.pg_prepared_xacts AS prepared USING (gid)
 JOIN locks AS owner ON owner.transactionid = prepared.transaction AND owner.pid IS NULL
 JOIN locks AS held ON held.virtualtransaction = owner.virtualtransaction AND held.pid IS NULL
 JOIN locks AS waiter ON (waiter.database, waiter.relation) = (held.database, held.relation)
-WHERE NOT waiter.granted AND waiter.locktype = 'relation' AND 0 = ANY (pg_blocking_pids(waiter.pid))"""
-"""`pg_blocking_pids` reports a prepared transaction as process 0."""
+WHERE NOT waiter.granted AND waiter.locktype = 'relation' AND 0 = ANY (pg_blocking_pids(waiter.pid))
+UNION SELECT waiter.pid FROM ({_PREPARED_SQL}) AS own
+JOIN pg_catalog.pg_prepared_xacts AS prepared USING (gid)
+JOIN locks AS waiter ON waiter.transactionid = prepared.transaction AND NOT waiter.granted
+JOIN locks AS held ON held.pid = waiter.pid AND held.mode = 'AccessExclusiveLock' AND held.locktype = 'relation'
+JOIN pg_catalog.pg_class ON pg_class.oid = held.relation AND relpersistence <> 't'"""
+"""`pg_blocking_pids` reports a prepared transaction as process 0.
+
+The second branch selects transactions that wait for a row while their earlier DDL locks a relation.
+"""
 _CONSENT_SQL = f"SELECT 1 FROM {OWN_SCHEMA}.metadata WHERE name = 'accepts_partial_commits'"
 """The operator inserts this row. See docs/managed-tables.md."""
 _MAX_DISCARDED_COUNT = 4096
