@@ -23,10 +23,22 @@ def test_start_runs_a_script_that_creates_a_listed_table(start_alliance, key):
     cluster.commit_when_available("a", INCREMENT)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the start installs the list before the script")
-def test_start_with_a_refused_script_releases_no_table(start_alliance):
+@pytest.mark.parametrize(
+    "edits",
+    [
+        pytest.param({"managed_tables": "shared"}, id="managed_tables"),
+        pytest.param(
+            {"exempt_tables": ["note"]},
+            id="exempt_tables",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the list precedes the script"
+            ),
+        ),
+    ],
+)
+def test_start_with_a_refused_script_releases_no_table(start_alliance, edits):
     cluster = start_alliance(create_note_alliance("ab", managed_tables=["note"]), deployed=True)
-    cluster.alliance.peers["a"]["managed_tables"] = "shared"
+    cluster.alliance.peers["a"].update(edits)
     cluster.write_configuration("a")
     get_script_file(cluster).write_text("DROP TABLE typo")
 
@@ -34,3 +46,21 @@ def test_start_with_a_refused_script_releases_no_table(start_alliance):
 
     assert "typo" in wait_for_installation(cluster)
     assert cluster.submit_transaction("a", "INSERT INTO note VALUES (1, 'x')")["status"] == "committed"
+
+
+@pytest.mark.parametrize("script", ["DROP TABLE note", "CREATE INDEX note_body ON note (body)"])
+@pytest.mark.parametrize("is_postgresql", [False, True])
+def test_start_with_a_valid_script_releases_the_table(
+    start_alliance, create_postgresql_database, is_postgresql, script
+):
+    keys = {"database": create_postgresql_database()} if is_postgresql else {}
+    cluster = start_alliance(create_note_alliance("ab", managed_tables=["note"], **keys), deployed=True)
+    cluster.alliance.peers["a"]["managed_tables"] = "shared"
+    cluster.write_configuration("a")
+    get_script_file(cluster).write_text(script)
+
+    crash_node(cluster, "a")
+
+    assert wait_for_installation(cluster) == ""
+    cluster.commit_when_available("a", INCREMENT)
+    assert cluster.submit_transaction("a", "INSERT INTO note VALUES (1, 'x')")["status"] == "invalid"

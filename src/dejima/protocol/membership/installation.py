@@ -147,7 +147,8 @@ class Installer:
         if self._needs_migration(files):
             self.pending, self._uninstalled_start_files = InstallationRequest(files), files
             if not is_new_log:  # A resynchronization has no records, and needs its shares before the script.
-                files = plan.describe_records(self._groups.records, files)
+                config = replace(files.config, keeps_managed_tables=True)  # The script may be refused.
+                files = plan.describe_records(self._groups.records, files._replace(config=config))
         yield from self._log_partitions()  # A detached partition may become a managed table.
         stage = Stage.INITIAL if is_new_log else Stage.JOINING
         try:
