@@ -20,4 +20,9 @@ would stop too. Logging the table whole: a table above the limit of an image cou
 **Limits.** A replacement goes unnoticed if it directly follows a restore or an upgrade, without a start between them (an expected failure). So does one that
 writes rows, as a volatile default does: such DDL needs a migration.
 
+**Open.** An independent tester (a model), starts and restores, found that the old values also return if the column is dropped in one stop and
+added in the next, with no commit between them. The replay skips the first header, and the second start examines only tables whose columns
+are unchanged. No fix was built. By reading, examining altered tables too would scan them after every `ADD COLUMN`, and would overwrite the
+record of an earlier replacement that no commit follows. `test_replay_stops_at_a_column_that_was_replaced_in_two_stops` is a strict xfail.
+
 **Tests.** `tests/operations/test_restored_offline_ddl.py`

@@ -73,7 +73,7 @@ def _is_script_current(config: PeerConfig) -> bool:
 
 
 def _discard_reverted_edits(process: NodeProcess, state: RecoveredState, files: Files) -> Files:
-    """Drop the edits that came with a deleted or edited new script, if the files on disk have the agreed views.
+    """Drop the edits of a new script that is no longer on disk, if the files there have the agreed views.
 
     The result keeps `migration_sql`, so that the installer reports its refusal.
     """

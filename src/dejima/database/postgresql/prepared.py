@@ -44,7 +44,7 @@ WHERE NOT waiter.granted AND waiter.locktype = 'relation' AND 0 = ANY (pg_blocki
 UNION SELECT waiter.pid FROM ({_PREPARED_SQL}) AS own
 JOIN pg_catalog.pg_prepared_xacts AS prepared USING (gid)
 JOIN locks AS waiter ON waiter.transactionid = prepared.transaction AND NOT waiter.granted
-JOIN locks AS held ON held.pid = waiter.pid AND held.mode = 'AccessExclusiveLock' AND held.locktype = 'relation'
+JOIN locks AS held ON (held.pid, held.locktype, held.mode) = (waiter.pid, 'relation', 'AccessExclusiveLock')
 JOIN pg_catalog.pg_class ON pg_class.oid = held.relation AND relpersistence <> 't'"""
 """`pg_blocking_pids` reports a prepared transaction as process 0.
 
