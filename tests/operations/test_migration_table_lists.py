@@ -28,7 +28,7 @@ def test_start_runs_a_script_that_creates_a_listed_table(start_alliance, key):
     [
         pytest.param({"managed_tables": "shared"}, id="managed_tables"),
         pytest.param(
-            {"exempt_tables": ["note"]},
+            {"managed_tables": "all", "exempt_tables": ["note"]},
             id="exempt_tables",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="the list precedes the script"
