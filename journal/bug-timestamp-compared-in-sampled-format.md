@@ -1,32 +1,28 @@
-# A timestamp parameter was compared as text in a sampled format
+# A timestamp parameter is compared as text in a sampled format
 
 **Found by.** Independent tester (a model), clients and connectors
 
 **Symptom.** At a SQLite member, `=` missed rows and `DELETE ... WHERE pickup > $1` deleted an earlier one, in three cases that 683fc72
-answered correctly: SQLAlchemy's flush of several objects, rows that 683fc72 had added to a column in SQLite's format, and JDBC's first batch in an empty table.
+answered correctly: SQLAlchemy's flush of several objects, JDBC's first batch in an empty table, and rows that 683fc72 had added to a column in SQLite's format.
 
-**Cause.** The parameter was spelled like the column's first 32 values, and then compared as text. Each case gave the column a second spelling.
+**Cause.** The parameter is spelled like the column's first 32 values, and then compared as text. Each case gave the column a second spelling.
 683fc72 also compared text, but in the one spelling in which it stored a driver's parameters.
 
-**Fix.** Every comparison uses the collation `dejima_timestamp`. `timestamp_ranges.py` adds a range of texts that the comparison implies, so that an index still
-serves it. A parameter in a derived table is stored in the format of the column that receives a column of that name.
+**Fix of the first two.** A parameter in a derived table is stored in the format of the column that receives a column of that name. In a
+column without a format, a parameter's fraction has six digits or none, which one format can spell.
 
-**Cost.** Medians of 7 statements through psycopg on 100,000 rows, one run each, on 8 cores with a load of about 28:
+**Cost.** One more pass over a statement's columns at its description (unmeasured). Such a column no longer has the driver's own fraction.
 
-| Statement | Before | After, one row per 10 minutes | After, one row per second |
-|---|---|---|---|
-| `at = $1` with an index | 1 to 2 ms | 29 ms | 69 ms |
-| `at = $1` without an index | 53 to 72 ms | 63 ms | 74 ms |
-| `at < $1 ORDER BY at DESC LIMIT 1` | 5 to 17 ms | 19 ms | 34 ms |
-| `count(*)` of `at > $1`, 70,000 matches | 19 to 25 ms | 734 ms | 738 ms |
-| `UPDATE ... WHERE at = $1` | 12 to 23 ms | 32 ms | 75 ms |
+**Failed attempt (75c8a089, undone).** Every comparison used the collation `dejima_timestamp`, with an implied range of dates for the index.
+On 100,000 rows and a busy machine, an indexed lookup took 29 to 69 ms instead of 1 to 2 ms. An independent tester (a model), SQLite values, then showed:
 
-The lock analysis takes no key from an operand with a collation, so a write that selects its rows only by a timestamp locks the table.
+- SQLite gives a `CASE` the collation of its condition, so a `DELETE` compared decimals as text and removed the wrong shared row.
+- An `UPDATE` of 3 of 1,000,000 rows timed out instead of taking 0.19 s.
+- Rewriting a statement with 300 timestamps made the member unreachable.
+- Writes to different timestamp keys conflicted, because the lock analysis takes no key from an operand with a collation.
 
-**Failed attempts.** With the range of dates alone, a lookup among rows one second apart took 1,325 ms, so `unixepoch` filters the range.
-A range that ends two days after the parameter would miss `20270108` and `2027-W01-5`, which are valid timestamps.
+**Open, with expected failures.** A column that already has several formats is compared and sorted as text, so the upgrade notes ask for its
+conversion. A derived timestamp that `*` stores keeps its own spelling, and can duplicate a key; that had no attempt. From reading, the
+collation still leaks from a `CASE` over a column without a known format.
 
-**Not fixed.** `ORDER BY`, `min`, `max`, joins and unique keys compare a column of several formats as text. They have no parameter to carry the collation, and
-a sort by it could use no index. That was not attempted.
-
-**Test.** `tests/api/test_parameter_comparisons.py`, with `test_timestamps_of_several_formats_are_sorted_by_value` as an expected failure
+**Test.** `tests/api/test_parameter_comparisons.py`

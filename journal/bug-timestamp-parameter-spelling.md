@@ -14,8 +14,7 @@ values. HTTP requests name such parameters in `parameter_types`. Dates and times
 would scan its table and lock it. Tags such as `{"$timestamp": ...}` were dropped because an older peer would store them as JSON,
 while it refuses an unknown field.
 
-**Cost.** Each execution with such a parameter takes a read on a query thread. A column of mixed formats still compared as text, until
-[every comparison got the collation](bug-timestamp-compared-in-sampled-format.md).
+**Cost.** Each execution with such a parameter takes a read on a query thread. A column of mixed formats still compares as text.
 
 **Failed attempts.** An independent tester (a model, clients) broke the first version. One form for all uses of a parameter cut the
 time off a value that also went into a date column, so each use now has its own. The fingerprint of a keyed write changed with the

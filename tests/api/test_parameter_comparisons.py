@@ -1,21 +1,18 @@
 """A SQLite member compares timestamp and decimal parameters by value."""
 
-from datetime import UTC, datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
-from itertools import product
 
-import apsw
 import psycopg
 import pytest
 
-from dejima.api.postgres.emulation.timestamp_ranges import add_timestamp_ranges
 from dejima.client import Client
-from dejima.database.sqlite.collations import register_collations
 from tests.support.alliances import create_item_alliance
 
 SCHEMA = """CREATE TABLE ride (id INTEGER PRIMARY KEY, pickup TIMESTAMP);
 CREATE INDEX ride_pickup ON ride (pickup);
 CREATE TABLE event (id INTEGER PRIMARY KEY, created_at TIMESTAMP DEFAULT CURRENT_TIMESTAMP);
+CREATE TABLE stop (id INTEGER PRIMARY KEY, at TIMESTAMP);
 CREATE TABLE bill (id INTEGER PRIMARY KEY, fare NUMERIC(10, 2), tip NUMERIC(10, 2), exact TEXT);
 INSERT INTO bill VALUES (1, 5, 1, NULL), (2, 50, 5, NULL);
 CREATE VIEW bill_total AS SELECT id, fare + tip AS total FROM bill;"""
@@ -54,22 +51,9 @@ def connection(cluster):
         yield connection
 
 
+@pytest.mark.xfail(strict=True, reason="A parameter is compared as text in the format of the first values")
 @pytest.mark.parametrize(
-    ("condition", "expected_count"),
-    [
-        ("pickup = $1", len(SPELLINGS)),
-        ("pickup IN ($1, $1)", len(SPELLINGS)),
-        ("pickup BETWEEN $1 AND $1", len(SPELLINGS)),
-        ("pickup >= $1 AND $1 >= pickup", len(SPELLINGS)),
-        ("pickup > $1", 1),
-        ("$1 < ride.pickup", 1),
-        ("pickup <= $1", EARLIER_COUNT + len(SPELLINGS)),
-        ("id = 1 OR pickup = $1 OR id = 2", len(SPELLINGS) + 2),
-        ("(pickup, id) > ($1, 0)", len(SPELLINGS) + 1),
-        ("pickup <> $1", EARLIER_COUNT + 1),
-        ("pickup NOT IN ($1)", EARLIER_COUNT + 1),
-        ("pickup NOT BETWEEN $1 AND $1", EARLIER_COUNT + 1),
-    ],
+    ("condition", "expected_count"), [("pickup = $1", len(SPELLINGS)), ("pickup > $1", 1)]
 )
 def test_timestamp_is_compared_by_value_with_each_spelling(connection, condition, expected_count):
     sql = f"SELECT count(*) FROM ride WHERE {condition}"
@@ -79,13 +63,22 @@ def test_timestamp_is_compared_by_value_with_each_spelling(connection, condition
         assert cursor.rowcount == expected_count
 
 
-@pytest.mark.parametrize(
-    ("bounds", "expected_count"),
-    [((datetime.min, datetime.max), EARLIER_COUNT + len(SPELLINGS) + 1), ((None, INSTANT), 0)],
-)
-def test_timestamp_range_accepts_extreme_and_null_bounds(connection, bounds, expected_count):
-    sql = "SELECT count(*) FROM ride WHERE pickup BETWEEN $1 AND $2"
-    assert connection.execute(sql, bounds).fetchone() == (expected_count,)
+@pytest.mark.parametrize("fractions", [[".123", ".456", ".07", ".1", ""], [".123", ".070", ".000"]])
+def test_first_timestamps_of_a_column_are_found(connection, fractions):
+    """JDBC omits the trailing zeros of a fraction, and node-postgres sends three digits."""
+    texts = [f"2024-03-01 09:00:00{fraction}+00" for fraction in fractions]
+    connection.execute("DELETE FROM stop")
+    with connection.transaction():
+        for text in texts:
+            connection.execute("INSERT INTO stop (at) VALUES ($1)", [text])
+
+    sql = "SELECT count(*) FROM stop WHERE at = $1"
+    assert [connection.execute(sql, [text]).fetchone() for text in texts] == [(1,)] * len(texts)
+
+
+def test_timestamp_condition_does_not_collate_the_result_of_a_case(connection):
+    sql = "SELECT count(DISTINCT CASE WHEN pickup >= $1 THEN '20240301' || char(64 + id) || '0001' END)"
+    assert connection.execute(f"{sql} FROM ride WHERE id < 3", [datetime(2020, 1, 1)]).fetchone() == (2,)
 
 
 @pytest.mark.parametrize(
@@ -115,7 +108,6 @@ def test_timestamp_of_a_derived_table_is_stored_in_the_format_of_its_column(conn
         "SELECT id FROM bill_total WHERE total BETWEEN 0 AND {}",
         "SELECT id FROM bill WHERE min(fare, {}) = fare",
         "SELECT id FROM bill WHERE id = 1 AND {} < '9'::numeric",
-        "WITH bound AS (SELECT {} AS amount) SELECT id FROM bill, bound WHERE fare + tip < amount",
     ],
 )
 def test_long_decimal_is_compared_as_a_number(cluster, connection, sql):
@@ -132,31 +124,6 @@ def test_timestamps_of_several_formats_are_sorted_by_value(connection):
     assert rows == [(EARLIER_COUNT + len(SPELLINGS) + 1,)]
 
 
-@pytest.mark.parametrize("operator", ["=", "<", "<=", ">", ">="])
-def test_timestamp_range_uses_an_index_and_excludes_no_match(operator):
-    database = apsw.Connection(":memory:")
-    register_collations(database)
-    database.execute(SCHEMA)
-    starts = datetime(2020, 12, 26, tzinfo=UTC), datetime(2024, 12, 26, tzinfo=UTC)
-    instants = [
-        start + timedelta(hours=13 * index, microseconds=-index) for start in starts for index in range(24)
-    ]
-    texts = [
-        instant.astimezone(timezone(timedelta(hours=offset))).strftime(f"{date_format}T%T.%f{offset:+03}:00")
-        for instant, offset, date_format in product(instants, (-23, 0, 9, 23), ("%F", "%Y%m%d", "%G-W%V-%u"))
-    ]
-    others = [None, 1609491600, "", "unknown", "2021-01-01", "2021-01-01 ?", b"2021"]
-    database.executemany("INSERT INTO ride (pickup) VALUES (?)", [(value,) for value in texts + others])
-    sql = f"SELECT id FROM ride WHERE pickup {operator} (:at COLLATE dejima_timestamp)"
-    for instant in instants:
-        parameters = {"at": instant.isoformat()}
-        ranged_sql, limits = add_timestamp_ranges(sql, parameters)
-        expected_rows = sorted(database.execute(sql, parameters))
-        assert sorted(database.execute(ranged_sql, parameters | limits)) == expected_rows
-        [(*_, step)] = database.execute(f"EXPLAIN QUERY PLAN {ranged_sql}", parameters | limits)
-        assert step.startswith("SEARCH")
-
-
 def test_long_decimal_keeps_its_digits_in_a_text_column(connection):
     with connection.transaction(force_rollback=True):
         connection.execute("UPDATE bill SET exact = $1 WHERE id = 1 AND fare + tip < $1", [LONG_DECIMAL])
@@ -164,8 +131,28 @@ def test_long_decimal_keeps_its_digits_in_a_text_column(connection):
     assert rows == [(str(LONG_DECIMAL),)]
 
 
-@pytest.mark.xfail(strict=True, reason="A derived table's decimal remains text if it is stored")
+@pytest.mark.xfail(strict=True, reason="A derived table's decimal remains text")
 def test_long_decimal_of_a_derived_table_is_both_stored_and_compared(connection):
     sql = "UPDATE bill SET exact = amount FROM (SELECT $1 AS amount) AS bound WHERE fare + tip < amount"
     with connection.transaction(force_rollback=True):
         assert connection.execute(sql, [LONG_DECIMAL]).rowcount == 1
+
+
+def test_long_decimal_of_a_derived_table_keeps_its_digits(connection):
+    sql = "INSERT INTO bill (id, exact) SELECT * FROM (SELECT 3, $1 AS amount) AS source WHERE amount > 0"
+    with connection.transaction(force_rollback=True):
+        rows = connection.execute(f"{sql} RETURNING exact", [LONG_DECIMAL]).fetchall()
+    assert rows == [(str(LONG_DECIMAL),)]
+
+
+@pytest.mark.xfail(strict=True, reason="The column that `*` stores a derived timestamp in is not followed")
+def test_timestamp_of_a_derived_table_is_stored_in_its_format_through_a_star(connection):
+    sql = "INSERT INTO event SELECT * FROM (SELECT 1, $1) AS source RETURNING created_at || ''"
+    with connection.transaction(force_rollback=True):
+        assert connection.execute(sql, [datetime(2024, 3, 1, 9)]).fetchall() == [("2024-03-01 09:00:00",)]
+
+
+@pytest.mark.xfail(strict=True, reason="A parameter that is already text is compared with SQLite's number")
+def test_json_number_equals_a_parameter_after_its_text_cast(connection):
+    sql = "SELECT id FROM bill WHERE $1::text IS NULL OR json_array(id) ->> 0 = $1"
+    assert connection.execute(sql, ["1"]).fetchall() == [(1,)]

@@ -22,7 +22,6 @@ from dejima.api.postgres.emulation.spellings import (
     SpellingResolver,
     UncommittedSpellings,
 )
-from dejima.api.postgres.emulation.timestamp_ranges import add_timestamp_ranges
 from dejima.api.postgres.emulation.type_resolver import DATETIME_RESULT, ParameterTypes, StoredColumn
 from dejima.config.model import ColumnType
 from dejima.database.interface import Reader
@@ -44,6 +43,7 @@ _MAX_EXPANDED_UUID_COUNT = 1000
 _FIRST_SPELLING_PATTERN = re.compile(rf":\w+{SPELLING_INFIX}0")
 _BRANCH_WORDS = {"case", "coalesce", "if", "ifnull", "iif", "union"}
 _MIDNIGHT_SUFFIX = "T00:00:00+00:00"
+_FRACTION_PATTERN = re.compile(r"(?<=:[0-9]{2})\.([0-9]{1,6})(?![0-9])")
 
 
 def convert_numeric(text: str) -> int | float | str:
@@ -66,6 +66,11 @@ def _round_numeric(text: str) -> int | float | str:
     return converted
 
 
+def _format_fraction(match: re.Match[str]) -> str:
+    """Return six digits or none, so that one `TimestampFormat` spells all the first values of a column."""
+    return f".{match[1]:0<6}" if int(match[1]) else ""
+
+
 class Use(NamedTuple):
     """The context of one occurrence of a parameter."""
 
@@ -73,7 +78,7 @@ class Use(NamedTuple):
     format: TimestampFormat | None = None
     is_compared: bool = False
     needs_collation: bool = False
-    """The value may be compared with another spelling of it."""
+    """No spelling of a timestamp compares by value here."""
     is_in_range: bool = False
     is_in_division: bool = False
     columns: frozenset[ColumnName] = frozenset()
@@ -87,7 +92,7 @@ class Use(NamedTuple):
     """SQLite would order the text of a decimal after every number here."""
 
     def get_collation(self, type_name: str) -> str | None:
-        """Return the collation that a value of `type_name` needs here."""
+        """Return the collation that a value of `type_name` needs here. No index serves it."""
         if not self.needs_collation or type_name in ("decimal", "uuid"):
             return None
         return TIME_COLLATION if type_name == "time" else _COLLATION
@@ -117,6 +122,8 @@ class Use(NamedTuple):
                 return self.format.format_value(instant)
             if value.endswith("Z") and self.type_name in TEMPORAL_TYPES:
                 return instant  # A whole second with Z would sort after its fractions.
+            if self.type_name in TEMPORAL_TYPES:
+                return _FRACTION_PATTERN.sub(_format_fraction, value)
         return value
 
 
@@ -261,9 +268,6 @@ class ParameterBinder(Struct, frozen=True):
                 sql, "sqlite", lambda name: next(remaining.get(name, iter(())), f":{name}")
             )
             sql = _replace_list_equalities(sql) if resolved else sql
-            if _COLLATION in collations:
-                sql, limits = add_timestamp_ranges(sql, parameters)
-                parameters |= limits
             for collation in sorted(collations):
                 sql = rewrite_timestamp_comparisons(sql, collation)
         return Statement(sql, parameters, statement.expected_row_count)
@@ -309,7 +313,8 @@ def create_binder(
         columns = split.parameter_columns.get(name) or split.derived_target_columns.get(name, set())
         formats = set(map(find_format, columns)) if is_temporal else set()
         found = formats.pop() if len(formats) == 1 else None
-        needs_collation = is_compared or name in split.derived_parameters
+        is_ordered = found is not None and (found.suffix != "Z" or found.min_fraction_digit_count > 0)
+        needs_collation = name in split.derived_parameters or (is_compared and not is_ordered)
         return Use(
             type_name,
             found,

@@ -244,17 +244,14 @@ def _follow_parameters(
         )
 
     @cache
-    def describe_references(name: str) -> tuple[set[StoredColumn], bool]:
+    def find_targets(name: str) -> set[StoredColumn]:
         nodes = [column for column in statement.find_all(exp.Column) if column.name == name]
-        targets = {each for node in nodes if not find_predicate(node) for each in resolver.find_columns(node)}
-        return targets, not targets and any(map(is_unconverted, nodes))
+        return {each for node in nodes if not find_predicate(node) for each in resolver.find_columns(node)}
 
     for placeholder in statement.find_all(exp.Placeholder):
-        name, has_unconverted_reference = placeholder.name, False
-        if name in description.derived_output_parameters:
-            targets, has_unconverted_reference = describe_references(_get_derived_column_name(placeholder))
-            description.derived_target_columns[name] = targets
-        if has_unconverted_reference or is_unconverted(placeholder):
+        if (name := placeholder.name) in description.derived_output_parameters:
+            description.derived_target_columns[name] = find_targets(_get_derived_column_name(placeholder))
+        if is_unconverted(placeholder):
             description.unconverted_parameters.add(name)
 
 
