@@ -15,6 +15,8 @@
 
 **Fix.** Until then, the start also keeps the tables that are guarded. A takeover after the operator has restored the files uses the lists on
 disk; see [the withdrawals of a start](bug-start-with-migration-sends-withdrawn-rows.md).
+At first it also did so if the disk had another new script. An independent tester (a model), keys and upgrades, showed that the promoted standby
+then exited, or released a table. It now ignores such files (`test_takeover_ignores_the_table_lists_of_an_unloaded_script`).
 
 **Cost.** Such a table is released after the script, as at a reload, or by the next successful reload.
 

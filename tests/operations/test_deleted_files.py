@@ -179,3 +179,22 @@ def test_takeover_after_a_deleted_script_withdraws_unless_the_view_is_restored(
     outcome = cluster.submit_transaction(standby, "UPDATE item SET value = 7 WHERE id = 8")
     assert (outcome["error"]["code"] if "error" in outcome else outcome["status"]) == expected_code
     assert list_note_ids(cluster, standby) == [1, 3]
+
+
+def test_takeover_ignores_the_table_lists_of_an_unloaded_script(start_alliance):
+    cluster, standby = start_with_notes(start_alliance), REPLICAS[1]
+    cluster.alliance.peers["a"]["min_log_copies"] = 1
+    cluster.add_standbys("a", 1)
+    assert wait_until_in_sync(cluster, REPLICAS[:2]) == "a"
+    script_file = get_script_file(cluster, standby)
+    script_file.write_text(SCRIPT)
+    assert cluster.reload_node(standby) == "credentials_reloaded"
+    script_file.write_text("CREATE TABLE scratch (id INTEGER PRIMARY KEY)")
+    peer_file = script_file.with_name("peer.toml")
+    peer_file.write_text(f'exempt_tables = ["scratch"]\n{peer_file.read_text()}')
+
+    cluster.kill_node("a")
+
+    wait_for_installation(cluster, find_primary(cluster, [standby]))
+    cluster.commit_when_available("b", INCREMENT)
+    assert list_note_ids(cluster, standby) == [1, 2, 3]

@@ -87,6 +87,8 @@ def _discard_reverted_edits(process: NodeProcess, state: RecoveredState, files: 
         return files
     assert isinstance(launch, PeerLaunch)
     disk_files = Files(launch.alliance, launch.peer)
+    if not is_applied(disk_files, state.installed.migration_digests):  # Their table lists may need it.
+        return files
     if any(needs_switch(each, disk_files.create_target(name, each)) for name, each in state.groups.items()):
         return files
     config = replace(
