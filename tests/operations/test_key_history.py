@@ -192,3 +192,19 @@ def test_key_of_a_removed_group_does_not_run_again(start_alliance):
     cluster.start_node("b")
     cluster.commit_when_available("b", INCREMENT, idempotency_key="payment")
     assert cluster.query_rows("c", SELECT_VALUE) == [(1,)]
+
+
+@pytest.mark.xfail(reason="a neighbor expires full blocks of digests by its own run time")
+def test_downtime_of_the_origin_does_not_expire_its_digests(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab", idempotency_retention_seconds=15))
+    cluster.commit_transaction("b", INCREMENT, idempotency_key="payment")
+    for index in range(130):  # Completes a block.
+        sql = "UPDATE item SET value = value + 1 WHERE id = 2"
+        cluster.commit_transaction("b", sql, idempotency_key=f"later-{index}")
+    cluster.kill_node("b")
+    time.sleep(22)
+
+    resynchronize_from_nothing(cluster, "b")
+    cluster.start_node("b")
+    cluster.commit_when_available("b", INCREMENT, idempotency_key="payment")
+    assert cluster.query_rows("a", SELECT_VALUE) == [(1,)]
