@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 from psycopg import pq
 
-from dejima.bench.chain import UPDATE_SQL
+from dejima.verification.bench.chain import UPDATE_SQL
 
 LOG_BYTES = 64 * 1024 * 1024
 

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import typer
 
-from dejima.bench.display import publish_report
-from dejima.bench.parameters import BenchmarkError, DatabaseKind, GimletParameters, Load, Profile
-from dejima.bench.runs import run_benchmark
+from dejima.verification.bench.display import publish_report
+from dejima.verification.bench.parameters import BenchmarkError, DatabaseKind, GimletParameters, Load, Profile
+from dejima.verification.bench.runs import run_benchmark
 
 
 def measure_dispatcher(

@@ -16,15 +16,21 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from benchmarks.members import read_server_usage
-from dejima.bench.benchmarks import create_workload, generate_directory
-from dejima.bench.parameters import ChainParameters, DatabaseKind, GimletParameters, KeyDistribution, Profile
-from dejima.bench.workload import SHARED_CLASSES, LatencyClass, Shard
+from dejima.backends.connect import open_database
 from dejima.config.alliance import load_alliance
 from dejima.config.peer import load_peer
-from dejima.database.connect import open_database
-from dejima.database.interface import Commit, Step
+from dejima.engine.interface import Commit, Step
+from dejima.model.transactions import Statement
 from dejima.tools import postgresql
-from dejima.transactions import Statement
+from dejima.verification.bench.benchmarks import create_workload, generate_directory
+from dejima.verification.bench.parameters import (
+    ChainParameters,
+    DatabaseKind,
+    GimletParameters,
+    KeyDistribution,
+    Profile,
+)
+from dejima.verification.bench.workload import SHARED_CLASSES, LatencyClass, Shard
 
 PARAMETERS = {
     "gimlet": GimletParameters(scale=0.005),

@@ -10,7 +10,7 @@ import sys
 from itertools import product
 from pathlib import Path
 
-from dejima.bench.report import Report
+from dejima.verification.bench.report import Report
 
 KINDS = ("kill", "pause", "partition")
 NODES = {

@@ -11,9 +11,9 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from benchmarks.members import read_server_usage
-from dejima.database.interface import Step
+from dejima.engine.interface import Step
 from dejima.tools import postgresql
-from tests.database.members import Member, build_step, define_share
+from tests.support.members import Member, build_step, define_share
 
 WRITE_COUNT = 1000
 TIMESTAMP = "2020-01-08T10:00:00+00:00"

@@ -16,11 +16,11 @@ import psutil
 import psycopg
 
 from benchmarks.members import select_numbers
-from dejima.bench.directory import AllianceBuilder, define_table
-from dejima.bench.large import read_peak_megabytes
-from dejima.bench.parameters import DatabaseKind
-from dejima.bench.runs import start_all_nodes
-from dejima.history.faults.cluster import LocalCluster
+from dejima.verification.bench.directory import AllianceBuilder, define_table
+from dejima.verification.bench.large import read_peak_megabytes
+from dejima.verification.bench.parameters import DatabaseKind
+from dejima.verification.bench.runs import start_all_nodes
+from dejima.verification.history.faults.cluster import LocalCluster
 
 IDLE_SECONDS = 12
 PEERS = ("origin", "receiver")

@@ -12,9 +12,9 @@ from multiprocessing import Process
 from tempfile import TemporaryDirectory
 
 from benchmarks.members import apply_trial, open_member, select_numbers
-from dejima.database.interface import Step
+from dejima.engine.interface import Step
+from dejima.model.transactions import Statement
 from dejima.runtime.memory import GC_THRESHOLDS
-from dejima.transactions import Statement
 
 
 def build_step(kind, row_count):

@@ -16,19 +16,19 @@ from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
 
-from dejima.bench.benchmarks import create_workload, generate_directory
-from dejima.bench.parameters import GimletParameters
-from dejima.bench.workload import LatencyClass, Operation, Shard, StreamBlockedError
 from dejima.config.alliance import load_alliance
 from dejima.config.peer import load_peer
-from dejima.database.managed import ManagedDatabase
-from dejima.protocol.decision.witness import Witness
+from dejima.engine.reconfigurable_database import ManagedDatabase
+from dejima.model.transactions import Statement, Status, TransactionRequest
+from dejima.protocol.consensus.witness import Witness
 from dejima.protocol.peer import Peer
 from dejima.protocol.recovery import RecoveredState
-from dejima.simulation.database import ReusableDatabase
-from dejima.simulation.scans import SimulatedScanRunner
-from dejima.simulation.scheduler import Scheduler
-from dejima.transactions import Statement, Status, TransactionRequest
+from dejima.verification.bench.benchmarks import create_workload, generate_directory
+from dejima.verification.bench.parameters import GimletParameters
+from dejima.verification.bench.workload import LatencyClass, Operation, Shard, StreamBlockedError
+from dejima.verification.simulation.database import ReusableDatabase
+from dejima.verification.simulation.scans import SimulatedScanRunner
+from dejima.verification.simulation.scheduler import Scheduler
 
 COST_SECONDS = {
     "pause": 1.0,

@@ -3,10 +3,10 @@
 from collections import Counter
 from pathlib import Path
 
+from dejima.backends.connect import open_database
+from dejima.backends.postgresql.database import PostgresqlDatabase
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Settings, Share, SharedTable
-from dejima.database.connect import open_database
-from dejima.database.interface import Commit
-from dejima.database.postgresql.database import PostgresqlDatabase
+from dejima.engine.interface import Commit
 
 
 def select_numbers(count, columns):

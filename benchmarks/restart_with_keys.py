@@ -14,13 +14,13 @@ import psycopg
 import typer
 
 from benchmarks.members import select_numbers
-from dejima.bench.load import run_shards
-from dejima.bench.parameters import ChainParameters, DatabaseKind, Load
-from dejima.bench.runs import create_cluster, create_report, list_shards, start_all_nodes
-from dejima.database.connect import get_sqlite_path
-from dejima.database.postgresql.queries import COMMITS_TABLE, RESULTS_TABLE
-from dejima.database.sqlite.connection import open_writer
+from dejima.backends.connect import get_sqlite_path
+from dejima.backends.postgresql.catalog.queries import COMMITS_TABLE, RESULTS_TABLE
+from dejima.backends.sqlite.connection import open_writer
 from dejima.tools.cluster import wait_until_ready
+from dejima.verification.bench.load import run_shards
+from dejima.verification.bench.parameters import ChainParameters, DatabaseKind, Load
+from dejima.verification.bench.runs import create_cluster, create_report, list_shards, start_all_nodes
 
 ORIGINS = ("origin_1", "origin_2")
 RESULT_BYTES = 90

@@ -25,16 +25,16 @@ import uvloop
 from psycopg.conninfo import make_conninfo
 
 from benchmarks.coordinator import Coordinator, DecisionLog
-from dejima.bench import chain
-from dejima.bench.display import publish_report
-from dejima.bench.generator import record_shard
-from dejima.bench.history import History, read_history
-from dejima.bench.parameters import ChainParameters, DatabaseKind, KeyDistribution, Load
-from dejima.bench.report import summarize_history, summarize_violations
-from dejima.bench.verification import check_outcome
-from dejima.bench.workload import Operation, Shard
 from dejima.cli.bench import LOAD, Duration, JsonFile, Seed, Warmup
 from dejima.tools.postgresql import select_unix_socket, start_server, stop_server
+from dejima.verification.bench import chain
+from dejima.verification.bench.display import publish_report
+from dejima.verification.bench.generator import record_shard
+from dejima.verification.bench.history import History, read_history
+from dejima.verification.bench.parameters import ChainParameters, DatabaseKind, KeyDistribution, Load
+from dejima.verification.bench.report import summarize_history, summarize_violations
+from dejima.verification.bench.verification import check_outcome
+from dejima.verification.bench.workload import Operation, Shard
 
 DATABASE_COUNT = 5
 CONNECT_TIMEOUT_SECONDS = 120

@@ -13,9 +13,9 @@ from statistics import median
 from tempfile import TemporaryDirectory
 
 from benchmarks.members import apply_trial, open_member, select_numbers
-from dejima.database.interface import Step
+from dejima.engine.interface import Step
+from dejima.model.transactions import Statement
 from dejima.tools import postgresql
-from dejima.transactions import Statement
 
 ROW_COUNTS = (10_000, 1_000_000)
 UPDATE_COUNT = 1000

@@ -12,16 +12,16 @@ from tempfile import TemporaryDirectory
 import psutil
 from msgspec import msgpack
 
-from dejima.bench.directory import AllianceBuilder, define_table
-from dejima.bench.parameters import DatabaseKind
 from dejima.config.launch import PeerLaunch
+from dejima.protocol.consensus.witness_messages import Accept, BallotReply, CommitRecord, Trim
 from dejima.protocol.identifiers import BOOT_SHIFT
 from dejima.protocol.messages import Message
-from dejima.protocol.witness_messages import Accept, BallotReply, CommitRecord, Trim
 from dejima.runtime.tls import TlsIdentity
 from dejima.runtime.transport import Transport
 from dejima.tools import cluster
 from dejima.tools.manifest import RunDirectory, read_generated_file, read_manifest
+from dejima.verification.bench.directory import AllianceBuilder, define_table
+from dejima.verification.bench.parameters import DatabaseKind
 
 COORDINATOR_COUNT = 64
 PARTICIPANT_COUNT = 4

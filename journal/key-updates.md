@@ -24,7 +24,7 @@ deletes a key and inserts it again. It does so at 683fc72 too, and it breaks no 
 rows, and the two states differ by an update. The manual says that no default destroys private data if another translation keeps
 it, and that a Datalog share runs such a pair as an `UPDATE`. Clients also write updates in this form: SQLite's `INSERT OR REPLACE`, or
 a reload of a table. Running a deletion at the receiver would destroy private columns and child rows there, and a rejection would
-refuse ordinary writes. The manual now states the rule, and `tests/database/test_key_shift_order.py` tests it.
+refuse ordinary writes. The manual now states the rule, and `tests/engine/test_key_shift_order.py` tests it.
 
 ## Cascading deletions
 

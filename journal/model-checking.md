@@ -27,7 +27,7 @@ wait. New attempts proceed.
 
 One combination stays open: a witness loses its disk while an attempt that a peer's old log lacks is undecided. Copying
 the ranges of lost revisions in recovery looks like the fix, but is unsafe. A minority can record a range for a peer that
-the majority fences, and copying that range would hide a chosen record. [bug-witness-forgets-voided-vote.md](bug-witness-forgets-voided-vote.md)
+the majority fences, and copying that range would hide a chosen record. [bugs/witness-forgets-voided-vote.md](bugs/witness-forgets-voided-vote.md)
 has the part that is safe to copy.
 
 ## Wrong guesses

@@ -13,7 +13,7 @@ piece of PostgreSQL that the peer had reimplemented, so the fix was to stop: eac
 | Logging in | An own client for TLS, SCRAM, MD5 and passwords, with the options that libpq resolved | libpq cannot hand over a TLS socket. asyncpg could, but only through private attributes. |
 | The peer's own statements | Parse, Bind, Execute and Close under a reserved name, each time | A Query destroys the client's unnamed statement. Statements prepared once show in `pg_prepared_statements`, and psycopg sends `DEALLOCATE ALL`. |
 | Pipelines and scripts | One backend request per statement, each ending in Sync, inside a hidden `BEGIN` | Forwarding a pipeline whole leaves no moment to take a statement's locks, and lets a Sync commit. |
-| The idempotency key | The backend's setting, which the peer clears outside any transaction | A copy in the peer [misses assignments](bug-key-inferred-from-text.md). |
+| The idempotency key | The backend's setting, which the peer clears outside any transaction | A copy in the peer [misses assignments](bugs/key-inferred-from-text.md). |
 | Read-only blocks | The server's level, without locks | With locks, any writer aborts a report. |
 | Shared tables | Temporary views on first mention; `WITH` items in a read-only block | Creating all at login makes every connection depend on every view. |
 | `SKIP LOCKED` | Commits in its backend | After a rollback, other workers would pick the row again until the apply. |

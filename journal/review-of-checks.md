@@ -58,7 +58,7 @@ An independent tester (a model), recovery and protocol, reviewed the tests that 
 `commit_when_available` now also retries `key_history_unknown`, which replaced `unavailable` for a keyed request to a peer that is
 not ready. It still requires the commit.
 
-At b37afbe, 20 minutes of the recovery generator passed 17 of 18 seeds. Seed 9 showed [a bug](bug-column-change-reported-as-loss.md).
+At b37afbe, 20 minutes of the recovery generator passed 17 of 18 seeds. Seed 9 showed [a bug](bugs/column-change-reported-as-loss.md).
 
 ## Changes from b37afbe to 372b430
 
@@ -82,7 +82,7 @@ above. No seed or timeout was eased. Nobody else has reviewed these corrections.
 
 | Change | Verdict | Correction |
 |---|---|---|
-| `run_after_backup` commits a write before the backup | Weaker: it hid two bugs | Both are fixed: an [expired key update](bug-expired-key-update-unnoticed.md), and a [rejected one](bug-key-update-loses-its-insertion.md). |
+| `run_after_backup` commits a write before the backup | Weaker: it hid two bugs | Both are fixed: an [expired key update](bugs/expired-key-update-unnoticed.md), and a [rejected one](bugs/key-update-loses-its-insertion.md). |
 | `test_provisional_primary.py` got an unchecked write | Weaker | The idle cases are back, one as an expected failure. |
 | `test_copy_retention.py` lost a backward jump after the file's creation | Weaker | It is back as an expected failure. |
 | `check_step` in `test_view_deltas.py` accepted an unchanged row at any key that the product marked | Weaker | The transaction must update a key column. |

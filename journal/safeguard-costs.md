@@ -4,7 +4,7 @@
 
 `python -m benchmarks.fix_costs` runs one trial and its apply, without the protocol or fsync. It ran on befe0ab and on the
 current code alternately, three times each, pinned to one core of a shared AMD EPYC machine, with CPython 3.14 and PostgreSQL 15.
-befe0ab needs its own `tests/database/members.py`. The table has the median and the range of the CPU time in µs. The runs differ by
+befe0ab needs its own `tests/support/members.py`. The table has the median and the range of the CPU time in µs. The runs differ by
 up to 70%, and the current code also has every other change since that release, so only large differences belong to one fix.
 
 | Write | Peer, before | Peer, now | Server, before | Server, now | Round trips |

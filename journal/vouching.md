@@ -34,7 +34,7 @@ Both wait 2 s, because they know less than the witnesses.
 A peer keeps asking each witness until it has answered as recovered, and again after each of its restarts. It also keeps the
 revision ranges that its last 64 boots lacked, so a second restart no longer hides the commit of a lost vote.
 
-The commit of a lost vote itself remains possible in two schedules: see [bug-witness-forgets-voided-vote.md](bug-witness-forgets-voided-vote.md).
+The commit of a lost vote itself remains possible in two schedules: see [bugs/witness-forgets-voided-vote.md](bugs/witness-forgets-voided-vote.md).
 
 ## Idempotency keys
 

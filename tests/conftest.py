@@ -8,10 +8,11 @@ def test_write_reaches_the_end_of_a_chain(start_alliance):
 
 import shutil
 import signal
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 from uuid import uuid4
 
+import psycopg
 import pytest
 
 from dejima.tools import postgresql
@@ -19,17 +20,19 @@ from dejima.tools.cluster import start_cluster, stop_cluster
 from dejima.tools.ports import allocate_ports
 from tests.support.clusters import RunningCluster
 from tests.support.deployments import DeployedAlliance
+from tests.support.members import AuditedMember
 
+BACKENDS = ["sqlite", "postgresql"]
 LOG_TAIL_LENGTH = 4000
 SLOWEST_FILES = (
-    "tests/bench/test_runs.py",
-    "tests/database/test_view_deltas.py",
+    "tests/verification/bench/test_runs.py",
+    "tests/engine/test_view_deltas.py",
     "tests/frameworks/test_frameworks.py",
-    "tests/history/test_commands.py",
+    "tests/verification/history/test_commands.py",
     "tests/operations/test_mirror_process.py",
     "tests/operations/test_reconfigure.py",
     "tests/operations/test_recovery.py",
-    "tests/postgresql/test_cached_rows.py",
+    "tests/backends/postgresql/test_cached_rows.py",
     "tests/promises/test_cascades.py",
     "tests/protocol/test_simulation.py",
     "tests/replication/test_failover.py",
@@ -135,3 +138,30 @@ def postgresql_peers(request):
 def default_worker_count(request):
     """The workers of each kind that `start_alliance` gives a peer, whatever the number of cores."""
     return getattr(request, "param", 0)
+
+
+@pytest.fixture
+def sqlite_url(tmp_path):
+    return f"sqlite:///{tmp_path}/member.db"
+
+
+@pytest.fixture(params=BACKENDS)
+def database_url(request):
+    """The URL of an empty database."""
+    return request.getfixturevalue(f"{request.param}_url")
+
+
+@pytest.fixture
+def open_member(database_url):
+    """Conformance tests take this fixture and run on every back end, through its `<name>_url` fixture."""
+    with ExitStack() as stack:
+        yield lambda *arguments, url=database_url, **options: stack.enter_context(
+            closing(AuditedMember(url, *arguments, **options))
+        )
+
+
+@pytest.fixture
+def connect_directly(postgresql_url):
+    """A function that opens a PostgreSQL connection, as another application of the member would."""
+    with ExitStack() as stack:
+        yield lambda: stack.enter_context(closing(psycopg.connect(postgresql_url, autocommit=True)))

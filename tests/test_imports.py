@@ -9,32 +9,38 @@ from pathlib import Path
 import pytest
 
 import dejima
-from dejima.database.interface import Database, Reader
-from dejima.database.jobs import LockEstimator
-from dejima.database.scans import ScanRunner
+from dejima.engine.copies.scans import ScanRunner
+from dejima.engine.interface import Database, Reader
+from dejima.engine.jobs import LockEstimator
 
 SOURCE_DIRECTORY = Path(dejima.__file__).parent
 LAYERS = [
     {"__main__"},
     {"cli"},
-    {"demo"},
-    {"bench"},
-    {"history", "simulation"},
+    {"verification.demo"},
+    {"verification.bench"},
+    {"verification.history", "verification.simulation"},
     {"tools"},
     {"server", "client", "proofs"},
-    {"api", "replication"},
+    {"frontends", "replication"},
     {"runtime"},
     {"storage", "certificates"},
     {"protocol"},
-    {"database"},
+    {"engine"},
     {"rules"},
     {"sql"},
-    {"spans", "values"},
-    {"config", "changes", "transactions"},
-    {"errors", "__init__"},
+    {"model"},
+    {"config"},
+    {"errors", "__init__", "verification.__init__"},
 ]
 """A package may import only from the layers after its own."""
 LAYER_INDEXES = {package: index for index, layer in enumerate(LAYERS) for package in layer}
+
+
+def get_package(name_parts):
+    """Return the entry of `LAYERS` for a module. The engine and the back ends still import each other."""
+    package = ".".join(name_parts[1 : 3 if name_parts[1] == "verification" else 2])
+    return "engine" if package == "backends" else package
 
 
 def list_imports():
@@ -46,15 +52,16 @@ def list_imports():
                 prefix = ""
                 if isinstance(node, ast.ImportFrom):
                     prefix = resolve_name("." * node.level + (node.module or ""), ".".join(parts[:-1])) + "."
-                yield from ((parts[1], file, (prefix + alias.name).split(".")) for alias in node.names)
+                for alias in node.names:
+                    yield get_package(parts), file, (prefix + alias.name).split(".")
 
 
 def test_packages_import_only_lower_layers():
     violations = [
         f"{file} imports {'.'.join(name)}"
         for package, file, name in list_imports()
-        if name[0] == "dejima" and name[1:] and name[1] != package
-        if LAYER_INDEXES[name[1]] <= LAYER_INDEXES[package]
+        if name[0] == "dejima" and name[1:] and get_package(name) != package
+        if LAYER_INDEXES[get_package(name)] <= LAYER_INDEXES[package]
     ]
     assert violations == []
 

@@ -10,8 +10,8 @@ import typer
 
 from benchmarks.datalog.scaling import measure_file
 from benchmarks.datalog.verification import verify_file
-from dejima.bench.parameters import DatabaseKind
 from dejima.errors import DejimaError
+from dejima.verification.bench.parameters import DatabaseKind
 
 SMALL_ROW_COUNT = 10_000
 MAX_TIME_RATIO = 1.5

@@ -7,10 +7,10 @@ from typing import Protocol
 from benchmarks.datalog.generation import DataGenerator
 from benchmarks.datalog.reference import Reference, Tables
 from benchmarks.datalog.schemas import define_table, find_declared_key, list_writes, write_alliance
-from dejima.bench.parameters import DatabaseKind
-from dejima.changes import Row
 from dejima.config.document import read_text
 from dejima.errors import DejimaError
+from dejima.model.changes import Row
+from dejima.verification.bench.parameters import DatabaseKind
 
 
 class MismatchError(DejimaError):

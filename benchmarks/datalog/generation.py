@@ -4,9 +4,9 @@ from random import Random
 from typing import Any
 
 from benchmarks.datalog.reference import Reference, Tables
-from dejima.changes import Row
 from dejima.config.model import ColumnType
 from dejima.errors import DejimaError
+from dejima.model.changes import Row
 from dejima.rules.datalog.program import Comparison, Constant, Program, Variable
 
 _BASE_VALUES: dict[ColumnType, list[Any]] = {

@@ -5,7 +5,7 @@ from fractions import Fraction
 from statistics import fmean
 from typing import Any
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.datalog.loading import load_program, parse_program
 from dejima.rules.datalog.program import (
     Atom,

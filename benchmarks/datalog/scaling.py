@@ -22,13 +22,13 @@ from benchmarks.datalog.schemas import (
     list_writes,
     write_alliance,
 )
-from dejima.changes import Row, RowChange
+from dejima.backends.connect import open_database
 from dejima.config.alliance import load_alliance
 from dejima.config.document import read_text
 from dejima.config.peer import load_peer
-from dejima.database.connect import open_database
-from dejima.database.interface import Commit, Database, Step
+from dejima.engine.interface import Commit, Database, Step
 from dejima.errors import DejimaError
+from dejima.model.changes import Row, RowChange
 from dejima.proofs.plans.advice import IndexAdvisor
 
 _COPY_OFFSET = 10_000

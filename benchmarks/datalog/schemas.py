@@ -3,12 +3,12 @@
 from collections.abc import Iterable
 from pathlib import Path
 
-from dejima.bench.directory import AllianceBuilder
-from dejima.bench.parameters import DatabaseKind
-from dejima.changes import Row
 from dejima.config.model import ColumnType
+from dejima.model.changes import Row
 from dejima.rules.datalog.program import Declaration, Program
 from dejima.sql.text import quote_name, quote_names, quote_text
+from dejima.verification.bench.directory import AllianceBuilder
+from dejima.verification.bench.parameters import DatabaseKind
 
 GROUP, TABLE = "rules", "shared"
 

@@ -5,14 +5,14 @@ from pathlib import Path
 
 from benchmarks.datalog.comparison import DifferentialTest
 from benchmarks.datalog.schemas import define_table, write_alliance
-from dejima.bench.parameters import DatabaseKind
-from dejima.changes import Row
 from dejima.client import Client, RejectedError
 from dejima.config.model import ColumnType
+from dejima.model.changes import Row
+from dejima.model.transactions import Statement
 from dejima.rules.datalog.program import DatalogError, Declaration, Program
 from dejima.tools.check import check_alliance
 from dejima.tools.cluster import start_cluster, stop_cluster
-from dejima.transactions import Statement
+from dejima.verification.bench.parameters import DatabaseKind
 
 
 class ClusterPeers:

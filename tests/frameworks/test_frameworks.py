@@ -54,7 +54,7 @@ APPLICATIONS = {
         "active_record", "rake db:migrate VERSION=1", "rake db:migrate", "rake db:rollback", "ruby book.rb"
     ),
     "sequelize": Application(
-        "../api/node",
+        "../frontends/node",
         "node_modules/.bin/sequelize db:migrate --url URL --to 1-rides.cjs",
         "node_modules/.bin/sequelize db:migrate --url URL",
         "node_modules/.bin/sequelize db:migrate:undo --url URL",

@@ -21,8 +21,8 @@ from uuid import UUID
 import apsw
 import psycopg
 
+from dejima.backends.connect import open_database
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
-from dejima.database.connect import open_database
 from dejima.errors import ConfigurationError
 from tests.generators.bulk_writes import ChainComparison
 from tests.generators.random_sql import (

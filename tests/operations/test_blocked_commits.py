@@ -6,13 +6,13 @@ from pathlib import Path
 
 import pytest
 
-from dejima.database.interface import Commit
+from dejima.engine.interface import Commit
 from dejima.errors import DejimaError, LogGapError
-from tests.database.members import Member
-from tests.database.test_postgresql import BYPASS_GUARDS
+from tests.backends.postgresql.test_adapter import BYPASS_GUARDS
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
+from tests.support.members import Member
 
 WRITE = "UPDATE item SET value = 5 WHERE id = 1", "UPDATE note SET body = 'in the vote' WHERE id = 1"
 SELECT_NOTES = "SELECT id, body FROM note ORDER BY id"

@@ -9,11 +9,11 @@ import apsw
 import psycopg
 import pytest
 
-from dejima.database.sqlite.direct_changes import export_tables, import_tables
-from dejima.database.sqlite.snapshots import copy_database
+from dejima.backends.sqlite.direct_changes import export_tables, import_tables
+from dejima.backends.sqlite.snapshots import copy_database
 from dejima.server.sweeps import remove_database_copies
 from dejima.tools.endpoints import find_peer_launch
-from tests.database.test_derived_values import ERASED_WORD, SEARCH_SCHEMA
+from tests.engine.test_derived_values import ERASED_WORD, SEARCH_SCHEMA
 from tests.support.alliances import AllianceBuilder, create_note_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.deployments import allocate_address

@@ -4,12 +4,12 @@ from contextlib import closing
 
 import pytest
 
+from dejima.backends.connect import MEMORY_URL
 from dejima.config.model import RejectRule
-from dejima.database.connect import MEMORY_URL
 from dejima.errors import DejimaError
+from dejima.model.transactions import Statement
 from dejima.tools.explain import describe_shares, describe_transaction
-from dejima.transactions import Statement
-from tests.database.members import Member, define_share
+from tests.support.members import Member, define_share
 
 SCHEMA = """CREATE TABLE cab (id integer PRIMARY KEY, zone integer, ride integer UNIQUE);
 CREATE INDEX cab_zone ON cab (zone); INSERT INTO cab VALUES (7, 1, NULL)"""

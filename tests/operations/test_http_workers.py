@@ -15,8 +15,8 @@ import httpx
 import psutil
 import pytest
 
-from dejima.api.limits import MAX_CONNECTION_COUNT
 from dejima.client import Client
+from dejima.frontends.limits import MAX_CONNECTION_COUNT
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import TIMEOUT_SECONDS, reset_items, wait_until
 from tests.support.deployments import invoke_command

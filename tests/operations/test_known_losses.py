@@ -1,4 +1,4 @@
-"""Losses that remain, because no surviving file has the rows. See journal/bug-losses-without-a-copy.md."""
+"""Losses that remain, because no surviving file has the rows. See journal/bugs/losses-without-a-copy.md."""
 
 import psycopg
 import pytest

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from tests.sessions.member import get_result, pause_witnesses
+from tests.frontends.postgresql_relay.member import get_result, pause_witnesses
 from tests.support.alliances import create_item_alliance, create_note_alliance
 from tests.support.clusters import wait_until
 from tests.support.deployments import allocate_address

@@ -4,8 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from dejima.database.postgresql.partition_images import _LAST_IMAGE_ID
-from dejima.database.postgresql.partition_layouts import SET_METADATA_SQL
+from dejima.backends.postgresql.catalog.partition_layouts import SET_METADATA_SQL
+from dejima.backends.postgresql.schema.partition_images import _LAST_IMAGE_ID
 from tests.operations.test_restored_partitions import start_member  # noqa: F401
 from tests.support.clusters import wait_until
 

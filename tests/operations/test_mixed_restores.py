@@ -6,7 +6,7 @@ import psycopg
 import pytest
 
 from dejima.errors import DejimaError
-from tests.sessions.member import get_result, pause_witnesses
+from tests.frontends.postgresql_relay.member import get_result, pause_witnesses
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import wait_until
 from tests.support.storage import list_storage_parts

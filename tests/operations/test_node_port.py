@@ -12,7 +12,8 @@ import pytest
 from msgspec import Struct, msgpack, structs
 
 from dejima.config.document import split_address
-from dejima.protocol import messages, witness_messages
+from dejima.protocol import messages
+from dejima.protocol.consensus import witness_messages
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.framing import NODE_GREETING, FrameDecoder, decode_payload, encode_frame
 from dejima.runtime.mirror_protocol import MirrorRequest

@@ -9,9 +9,9 @@ import psycopg
 import pytest
 
 from dejima.tools.endpoints import find_peer_launch
+from tests.backends.postgresql.test_server_selection import INSERT_NOTE, UPDATE_ITEM, servers  # noqa: F401
+from tests.frontends.postgresql_relay.test_prepared_transactions import DELETE_LAST_POSITION
 from tests.operations.test_replaced_primary import prepare_marker
-from tests.postgresql.test_server_selection import INSERT_NOTE, UPDATE_ITEM, servers  # noqa: F401
-from tests.sessions.test_prepared_transactions import DELETE_LAST_POSITION
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
 

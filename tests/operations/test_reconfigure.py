@@ -9,10 +9,10 @@ import pytest
 from dejima.errors import DejimaError
 from dejima.tools.manifest import read_manifest
 from dejima.tools.reconfigure import reload_nodes, wait_for_changes
-from tests.history.item_history import ItemHistory
 from tests.support.alliances import ITEM_VIEW, create_item_alliance, create_item_schema
 from tests.support.clusters import TIMEOUT_SECONDS, run_command, wait_until
 from tests.support.deployments import allocate_address, invoke_command
+from tests.verification.history.item_history import ItemHistory
 
 ROW_COUNT = 3000
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"

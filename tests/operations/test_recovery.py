@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from dejima.database.postgresql.queries import RESULTS_TABLE
+from dejima.backends.postgresql.catalog.queries import RESULTS_TABLE
 from dejima.errors import DejimaError
 from tests.support.alliances import AllianceBuilder, create_note_alliance
 from tests.support.clusters import wait_until

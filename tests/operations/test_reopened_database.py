@@ -5,7 +5,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from dejima.database.interface import Commit
+from dejima.engine.interface import Commit
 from dejima.errors import DatabaseUnavailableError
 from dejima.runtime.tls import TlsIdentity
 from dejima.server.peer_storage import PeerStorage

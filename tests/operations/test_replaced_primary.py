@@ -7,7 +7,7 @@ from functools import partial
 import psycopg
 import pytest
 
-from dejima.database.postgresql.prepared import INSERT_MARKER_SQL
+from dejima.backends.postgresql.apply.prepared import INSERT_MARKER_SQL
 from dejima.errors import ReplacedError
 from dejima.runtime.tls import TlsIdentity
 from dejima.server.peer_storage import PeerStorage

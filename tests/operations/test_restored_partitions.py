@@ -170,7 +170,7 @@ def test_restore_orders_direct_changes_and_migrations(start_member):
 
 
 def test_writes_stop_until_an_oversized_partition_is_detached(start_member, tmp_path, monkeypatch):
-    module = "import dejima.database.table_images as images; images.MAX_IMAGE_BYTES = 1"
+    module = "import dejima.engine.copies.table_images as images; images.MAX_IMAGE_BYTES = 1"
     (tmp_path / "sitecustomize.py").write_text(module)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     cluster, _ = start_member()

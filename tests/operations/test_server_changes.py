@@ -7,15 +7,15 @@ import psycopg
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
-from dejima.database.interface import Commit
-from dejima.database.metadata import TIMELINES
-from dejima.database.timelines import read_history, write_history
+from dejima.engine.commits.metadata import TIMELINES
+from dejima.engine.commits.timelines import read_history, write_history
+from dejima.engine.interface import Commit
 from dejima.errors import DatabaseUnavailableError
 from dejima.tools import postgresql
 from dejima.tools.ports import allocate_ports
-from tests.database.members import Member
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import wait_until
+from tests.support.members import Member
 
 SCHEMA = "CREATE TABLE item (id int PRIMARY KEY)"
 INSERT_NOTE = "INSERT INTO note VALUES ({}, 'text')"
@@ -68,7 +68,7 @@ def test_read_only_host_is_left_for_a_writable_one(start_server, is_applying, mo
         database.check_server()
         run_sql(first_url, "ALTER SYSTEM SET default_transaction_read_only = on", "SELECT pg_reload_conf()")
         wait_until(lambda: database.apply_connection.fetch_rows("SHOW transaction_read_only") == [("on",)])
-        monkeypatch.setattr("dejima.database.waiting.sleep", lambda _: pytest.fail("the apply is repeated"))
+        monkeypatch.setattr("dejima.engine.waiting.sleep", lambda _: pytest.fail("the apply is repeated"))
 
         with pytest.raises(DatabaseUnavailableError, match="another history"):
             database.apply_commits([Commit("t", [], [])], 1, 0.0) if is_applying else database.check_server()

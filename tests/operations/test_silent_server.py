@@ -5,9 +5,9 @@ from contextlib import ExitStack, closing
 import psutil
 import pytest
 
+from dejima.backends.connect import open_database
 from dejima.config.alliance import load_alliance
 from dejima.config.peer import load_peer
-from dejima.database.connect import open_database
 from dejima.tools import postgresql
 from dejima.tools.ports import allocate_ports
 from tests.support.alliances import create_item_alliance

@@ -3,8 +3,8 @@
 import asyncio
 from unittest.mock import Mock
 
-from dejima.database.interface import Step, TrialRequest
-from dejima.database.jobs import RunTrials
+from dejima.engine.interface import Step, TrialRequest
+from dejima.engine.jobs import RunTrials
 from dejima.server.trial_worker import runner
 
 

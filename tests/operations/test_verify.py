@@ -7,8 +7,8 @@ import psutil
 import pytest
 
 from dejima.config.model import ColumnType, SharedTable
-from dejima.database import ranges
-from dejima.database.comparison import compare_scans
+from dejima.engine.copies import range_digests as ranges
+from dejima.engine.copies.comparison import compare_scans
 from dejima.server.verification.responder import MAX_SESSION_COUNT
 from tests.support.alliances import create_item_alliance
 from tests.support.clusters import run_command, wait_until

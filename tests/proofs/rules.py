@@ -3,11 +3,11 @@
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, field, replace
 
-from dejima.database.connect import MEMORY_URL
+from dejima.backends.connect import MEMORY_URL
 from dejima.proofs.obligations import list_obligations
 from dejima.proofs.solver import solve_obligation
 from dejima.proofs.verdicts import Outcome, Verdict, examine_rule
-from tests.database.members import Member, define_share
+from tests.support.members import Member, define_share
 
 
 @dataclass(frozen=True)

@@ -102,7 +102,7 @@ def test_every_bundled_rule_is_proved_and_uses_indexes(tmp_path, name):
     if name == "init":
         run_command("init", directory)
     elif name == "demo":
-        shutil.copytree(files("dejima.demo") / "alliance", directory)
+        shutil.copytree(files("dejima.verification.demo") / "alliance", directory)
     else:
         options = ["--scale=0.0001", "--apps=2", "--dispatchers=2", "--fleets=6", "--hot-origins=4"]
         run_command("bench", "gimlet", *options, "--generate-only", "--directory", directory)

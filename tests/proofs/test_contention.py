@@ -4,9 +4,9 @@ from contextlib import closing
 
 import pytest
 
-from dejima.database.connect import MEMORY_URL
+from dejima.backends.connect import MEMORY_URL
 from dejima.proofs.plans.contention import list_contention_warnings
-from tests.database.members import Member, define_share
+from tests.support.members import Member, define_share
 
 SCHEMA = """CREATE TABLE cab (id integer PRIMARY KEY, zone integer, color text, ride integer UNIQUE);
 CREATE INDEX cab_zone ON cab (zone)"""

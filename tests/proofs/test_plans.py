@@ -5,11 +5,11 @@ from contextlib import closing
 
 import pytest
 
+from dejima.backends.connect import MEMORY_URL
 from dejima.config.model import RejectRule
-from dejima.database.connect import MEMORY_URL
 from dejima.proofs.plans.advice import IndexAdvisor
 from dejima.tools import postgresql
-from tests.database.members import Member, define_share
+from tests.support.members import Member, define_share
 
 SCHEMA = """
 CREATE TABLE driver (id INTEGER PRIMARY KEY, name TEXT, depot INTEGER, badge INTEGER, pooled INTEGER);

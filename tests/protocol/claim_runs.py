@@ -14,12 +14,12 @@ from random import Random
 from unittest.mock import patch
 
 from dejima.config.model import RejectRule, Settings, Share
-from dejima.simulation.disk_faults import DiskFaults
-from dejima.simulation.faults import FaultInjector
-from dejima.simulation.network import Conditions
-from dejima.simulation.orders import merge_orders
-from dejima.simulation.progress import check_no_timeouts
-from dejima.transactions import Status
+from dejima.model.transactions import Status
+from dejima.verification.simulation.disk_faults import DiskFaults
+from dejima.verification.simulation.faults import FaultInjector
+from dejima.verification.simulation.network import Conditions
+from dejima.verification.simulation.orders import merge_orders
+from dejima.verification.simulation.progress import check_no_timeouts
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 APPS, DISPATCHERS = "abc", "de"

@@ -3,8 +3,8 @@
 from collections import Counter
 
 from dejima.config.model import Share
-from dejima.simulation.network import Conditions
-from dejima.transactions import Status
+from dejima.model.transactions import Status
+from dejima.verification.simulation.network import Conditions
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 SCHEMA = "CREATE TABLE entry (id INTEGER PRIMARY KEY, value INTEGER); INSERT INTO entry VALUES (0, 0)"

@@ -4,17 +4,17 @@ from dataclasses import dataclass, field
 from unittest.mock import patch
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Settings, SharedTable
+from dejima.model.transactions import Statement, Status
 from dejima.protocol.attempts.partial_inputs import PartialInputFilter
-from dejima.simulation.actions import UpdateItem
-from dejima.simulation.clients import Clients
-from dejima.simulation.cluster import Cluster
-from dejima.simulation.database import ReusableDatabase
-from dejima.simulation.layout import GroupLayout, Layout, PeerLayout
-from dejima.simulation.privacy import PrivacyChecker
-from dejima.simulation.progress import retry_until_final, wait_until_idle, wait_until_trimmed
-from dejima.simulation.safety import check_copies, check_safety
-from dejima.simulation.schema import STATE_QUERY, build_alliance, open_databases
-from dejima.transactions import Statement, Status
+from dejima.verification.simulation.actions import UpdateItem
+from dejima.verification.simulation.clients import Clients
+from dejima.verification.simulation.cluster import Cluster
+from dejima.verification.simulation.database import ReusableDatabase
+from dejima.verification.simulation.layout import GroupLayout, Layout, PeerLayout
+from dejima.verification.simulation.privacy import PrivacyChecker
+from dejima.verification.simulation.progress import retry_until_final, wait_until_idle, wait_until_trimmed
+from dejima.verification.simulation.safety import check_copies, check_safety
+from dejima.verification.simulation.schema import STATE_QUERY, build_alliance, open_databases
 
 send_partial_inputs = patch.multiple(
     PartialInputFilter,

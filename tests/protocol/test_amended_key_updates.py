@@ -3,9 +3,9 @@
 import pytest
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
-from dejima.simulation.database import ReusableDatabase
-from dejima.simulation.network import Conditions
-from dejima.transactions import Status
+from dejima.model.transactions import Status
+from dejima.verification.simulation.database import ReusableDatabase
+from dejima.verification.simulation.network import Conditions
 from tests.protocol.scenarios import Scenario
 from tests.protocol.test_amendments import run_write
 

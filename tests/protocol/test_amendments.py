@@ -7,10 +7,10 @@ from random import Random
 import pytest
 
 from dejima.config.model import RejectRule, Settings, Share
+from dejima.model.transactions import AmendedRow, Status
 from dejima.protocol.messages import Delta, RoundGrant
-from dejima.simulation.actions import UpdateItem
-from dejima.simulation.layout import PeerLayout
-from dejima.transactions import AmendedRow, Status
+from dejima.verification.simulation.actions import UpdateItem
+from dejima.verification.simulation.layout import PeerLayout
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 from tests.protocol.test_hints import check_convergence, generate_cyclic_layout
 
@@ -306,7 +306,7 @@ def test_members_behind_a_refusal_agree_on_one_generated_value(topology):
 
 @pytest.mark.parametrize(("limit", "value"), [("MAX_AMENDED_ROW_COUNT", 2), ("MAX_AMENDED_BYTES", 45)])
 def test_size_limit_applies_only_to_amended_transactions(monkeypatch, limit, value):
-    monkeypatch.setattr(f"dejima.database.amendments.versions.{limit}", value)
+    monkeypatch.setattr(f"dejima.engine.amendments.versions.{limit}", value)
     scenario = create_scenario("ab bc", b=CAP)
     for _ in range(2):  # The second write has its round in advance.
         assert (

@@ -3,13 +3,13 @@
 import pytest
 
 from dejima.config.model import Settings, Share
-from dejima.database.interface import Step
-from dejima.database.jobs import Apply, RunTrials, Sync
+from dejima.engine.interface import Step
+from dejima.engine.jobs import Apply, RunTrials, Sync
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Accept
 from dejima.protocol.interface import Captured
 from dejima.protocol.messages import Delta, TurnGrant, Vote
-from dejima.protocol.witness_messages import Accept
-from dejima.simulation.network import Conditions
-from dejima.transactions import Status
+from dejima.verification.simulation.network import Conditions
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 SCHEMA = """

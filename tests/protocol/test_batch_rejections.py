@@ -3,9 +3,9 @@
 import pytest
 
 from dejima.config.model import Settings, Share
-from dejima.database.jobs import Apply
+from dejima.engine.jobs import Apply
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Decision, Vote
-from dejima.transactions import Status
 from tests.protocol import test_conditional_votes
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 

@@ -1,8 +1,8 @@
 """A row with a composite key keeps its private data when that key changes."""
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
-from dejima.simulation.database import ReusableDatabase
-from dejima.transactions import Status
+from dejima.model.transactions import Status
+from dejima.verification.simulation.database import ReusableDatabase
 from tests.protocol.scenarios import Scenario, SqlAction
 from tests.protocol.test_copy_key_updates import resynchronize_peer
 

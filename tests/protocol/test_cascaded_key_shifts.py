@@ -6,8 +6,8 @@ from contextlib import closing
 import pytest
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
-from dejima.simulation.database import ReusableDatabase
-from dejima.transactions import Status
+from dejima.model.transactions import Status
+from dejima.verification.simulation.database import ReusableDatabase
 from tests.protocol.scenarios import Scenario, SqlAction
 
 SCHEMA = """CREATE TABLE ride (id BIGINT PRIMARY KEY, n BIGINT REFERENCES ride ON UPDATE CASCADE,

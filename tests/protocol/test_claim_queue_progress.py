@@ -3,10 +3,10 @@
 import pytest
 
 from dejima.config.model import Settings, Share
-from dejima.simulation.network import Conditions
-from dejima.simulation.progress import check_no_timeouts
-from dejima.simulation.scheduler import ViolationError
-from dejima.transactions import Status
+from dejima.model.transactions import Status
+from dejima.verification.simulation.network import Conditions
+from dejima.verification.simulation.progress import check_no_timeouts
+from dejima.verification.simulation.scheduler import ViolationError
 from tests.protocol.claim_runs import run_claim_seed
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 from tests.protocol.test_ordered_claims import ALL_RIDES, CLAIM, RIDES, VEHICLES

@@ -1,11 +1,11 @@
 import pytest
 
-from dejima.database.engine import Engine
+from dejima.engine.engine import Engine
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Accept
 from dejima.protocol.messages import Decision, Vote
-from dejima.protocol.witness_messages import Accept
-from dejima.simulation.actions import IncrementCounter, UpdateItem
-from dejima.simulation.layout import PeerLayout
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import IncrementCounter, UpdateItem
+from dejima.verification.simulation.layout import PeerLayout
 from tests.protocol.scenarios import LayoutScenario
 
 

@@ -1,9 +1,9 @@
 import pytest
 
+from dejima.model.transactions import Refusal, Status
+from dejima.protocol.consensus.witness_messages import Accept, BallotReply, Promise, Trim
 from dejima.protocol.messages import Decision, Delta, Pong, Query, Vote, VoteType
-from dejima.protocol.witness_messages import Accept, BallotReply, Promise, Trim
-from dejima.simulation.actions import IncrementCounter, UpdateItem, UpdatePair
-from dejima.transactions import Refusal, Status
+from dejima.verification.simulation.actions import IncrementCounter, UpdateItem, UpdatePair
 from tests.protocol.scenarios import LayoutScenario
 
 

@@ -1,7 +1,7 @@
 """What `CommitHistory` retains for running trials."""
 
-from dejima.changes import READ, WRITE
-from dejima.protocol.apply.history import CommitHistory
+from dejima.model.changes import READ, WRITE
+from dejima.protocol.sequencer.history import CommitHistory
 
 KEY = ("item", 1)
 

@@ -5,8 +5,8 @@ from contextlib import closing
 import pytest
 
 from dejima.config.model import Share
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Vote
-from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 SCHEMA = """CREATE TABLE entry (id INTEGER PRIMARY KEY, value INTEGER); INSERT INTO entry VALUES (1, 0);

@@ -1,10 +1,10 @@
 """Attempts that vote on top of undecided predecessors. Two origins' writes conflict only at the hub."""
 
 from dejima.config.model import Settings, Share
-from dejima.database.jobs import Apply
+from dejima.engine.jobs import Apply
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Accept, BallotReply, Watch
 from dejima.protocol.messages import Decision, Delta, FloorRequest, Vote
-from dejima.protocol.witness_messages import Accept, BallotReply, Watch
-from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 ORIGIN_SCHEMA = "CREATE TABLE item (id INTEGER PRIMARY KEY, value INTEGER);"

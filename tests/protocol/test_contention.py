@@ -3,11 +3,11 @@ from collections import Counter
 import pytest
 
 from dejima.config.model import Settings, Share
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Accept
 from dejima.protocol.messages import Delegate, Delta, Vote, VoteType
-from dejima.protocol.witness_messages import Accept
-from dejima.simulation.actions import ClaimItem, CopyItem, UpdateItem, UpdatePair
-from dejima.simulation.layout import PeerLayout
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import ClaimItem, CopyItem, UpdateItem, UpdatePair
+from dejima.verification.simulation.layout import PeerLayout
 from tests.protocol.scenarios import LayoutScenario, SqlAction, create_rule_scenario
 
 CHAIN = "ab bc cd de"

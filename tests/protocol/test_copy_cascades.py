@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from dejima.config.model import ColumnType, Group, Share, SharedTable
+from dejima.model.transactions import Status
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.messages import Stage
-from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 ROW_COUNT = CHUNK_ROW_COUNT + 20

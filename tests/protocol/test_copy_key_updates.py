@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from dejima.config.model import Retention
+from dejima.model.transactions import Status
 from dejima.protocol.membership.plan import Files
-from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 from tests.protocol.test_copy_cascades import COLUMN_NAMES, create_share
 
@@ -152,7 +152,7 @@ def test_new_row_gets_no_private_data_of_a_row_that_a_large_transaction_deleted(
 
 @pytest.mark.parametrize("limit_name", ["MAX_KEY_COUNT", "MAX_HISTORY_BYTES"])
 def test_no_row_changes_if_the_source_cannot_send_all_key_updates(monkeypatch, limit_name):
-    monkeypatch.setattr(f"dejima.database.key_changes.{limit_name}", 100)
+    monkeypatch.setattr(f"dejima.engine.keys.key_changes.{limit_name}", 100)
     scenario, backup = run_after_backup(["UPDATE ride SET id = id + 10000"], row_count=2100)
 
     assert "too many keys of rides_entry" in resynchronize_peer(scenario, backup)

@@ -4,9 +4,8 @@ import dataclasses
 
 import pytest
 
-from dejima.protocol.messages import Confirm, Decision, Delta, Vote, VoteType
-from dejima.protocol.recovery import recover_state
-from dejima.protocol.witness_messages import (
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import (
     Accept,
     BallotReply,
     Promise,
@@ -14,10 +13,11 @@ from dejima.protocol.witness_messages import (
     RecoverReply,
     RegisterReply,
 )
-from dejima.simulation.actions import IncrementCounter, UpdateItem
-from dejima.simulation.layout import PeerLayout
-from dejima.simulation.log import SimulatedLog
-from dejima.transactions import Status
+from dejima.protocol.messages import Confirm, Decision, Delta, Vote, VoteType
+from dejima.protocol.recovery import recover_state
+from dejima.verification.simulation.actions import IncrementCounter, UpdateItem
+from dejima.verification.simulation.layout import PeerLayout
+from dejima.verification.simulation.log import SimulatedLog
 from tests.protocol.scenarios import LayoutScenario
 
 
@@ -82,7 +82,7 @@ def test_local_writes_do_not_hide_that_an_old_log_lacks_a_trimmed_commit(monkeyp
     peer.restore_database_and_log(backup)
     with monkeypatch.context() as patch:  # A mirror process that was rolled back too vouches for this start.
         patch.setattr(
-            "dejima.simulation.process.recover_state",
+            "dejima.verification.simulation.process.recover_state",
             lambda records: dataclasses.replace(recover_state(records), is_vouched_by_mirror=True),
         )
         peer.start()

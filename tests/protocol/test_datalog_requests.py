@@ -3,7 +3,7 @@
 import pytest
 
 from dejima.config.model import Settings, Share
-from dejima.simulation.network import Conditions
+from dejima.verification.simulation.network import Conditions
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 SCHEMA = """CREATE TABLE cab (id INTEGER PRIMARY KEY, value INTEGER);

@@ -4,8 +4,8 @@ from collections import defaultdict
 
 import pytest
 
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Delegate
-from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 from tests.protocol.test_delegated_hidden_values import create_delegating_share
 from tests.protocol.test_late_inputs import share_columns

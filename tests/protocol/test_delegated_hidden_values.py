@@ -3,8 +3,8 @@
 import pytest
 from msgspec import structs
 
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Delegate, Delta, Vote, VoteType
-from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 from tests.protocol.test_late_inputs import HIDDEN_COLUMN, SCHEMA, SECRET, share_columns
 

@@ -3,7 +3,7 @@
 import pytest
 
 from dejima.config.model import RejectRule
-from dejima.transactions import Status
+from dejima.model.transactions import Status
 from tests.protocol.scenarios import SqlAction
 from tests.protocol.test_amendments import create_scenario, define_amender, define_peer, read_common_rows
 

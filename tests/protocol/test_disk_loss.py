@@ -1,10 +1,10 @@
 import pytest
 
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Accept, BallotReply, Promise, Register, Voided, Watch
 from dejima.protocol.messages import Decision, Delta, Vote
-from dejima.protocol.witness_messages import Accept, BallotReply, Promise, Register, Voided, Watch
-from dejima.simulation.actions import IncrementCounter, UpdateItem
-from dejima.simulation.log import SimulatedLog
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import IncrementCounter, UpdateItem
+from dejima.verification.simulation.log import SimulatedLog
 from tests.protocol.scenarios import LayoutScenario
 
 

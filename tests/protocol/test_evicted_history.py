@@ -2,9 +2,9 @@
 
 import pytest
 
-from dejima.changes import EXCLUSIVE, READ, WRITE
-from dejima.protocol.apply.history import CommitHistory
-from dejima.spans import HAS_SPANS, create_range_span
+from dejima.model.changes import EXCLUSIVE, READ, WRITE
+from dejima.model.spans import HAS_SPANS, create_range_span
+from dejima.protocol.sequencer.history import CommitHistory
 
 NOTE = ("note", 1)
 NOTE_SPAN = {HAS_SPANS: 0, create_range_span("note", 0, 9): EXCLUSIVE}

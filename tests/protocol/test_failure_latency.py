@@ -2,12 +2,12 @@
 
 import pytest
 
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Accept
 from dejima.protocol.messages import Pong, Vote, VoteType, Wound
-from dejima.protocol.witness_messages import Accept
-from dejima.simulation.actions import AnnotateItem, UpdateItem
-from dejima.simulation.layout import PeerLayout
-from dejima.simulation.network import Conditions
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import AnnotateItem, UpdateItem
+from dejima.verification.simulation.layout import PeerLayout
+from dejima.verification.simulation.network import Conditions
 from tests.protocol.scenarios import LayoutScenario
 
 
@@ -117,7 +117,7 @@ def test_hot_row_gets_a_queue_although_each_write_times_out_soon_after_taking_it
 
 
 def test_revoked_writes_that_passed_their_probes_are_discarded_in_a_few_turns(monkeypatch):
-    monkeypatch.setattr("dejima.protocol.transactions.turn_queue.MAX_BATCH_SIZE", 32)
+    monkeypatch.setattr("dejima.protocol.contention.turn_queue.MAX_BATCH_SIZE", 32)
     scenario = LayoutScenario("ab bc cd de", PeerLayout(delegates=True), e=PeerLayout(reject_modulus=2))
     scenario.create_contention("bd")
     scenario.cluster.network.conditions = Conditions(0.0025, 0.003, is_ordered=True)

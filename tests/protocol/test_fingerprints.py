@@ -4,8 +4,8 @@ from hashlib import blake2b
 
 import pytest
 
+from dejima.model.transactions import Statement
 from dejima.protocol.transactions.results import compute_fingerprint
-from dejima.transactions import Statement
 
 
 def compute_for_value(value):

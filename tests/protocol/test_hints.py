@@ -6,13 +6,13 @@ from random import Random
 import pytest
 
 from dejima.config.model import Settings, Share
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Delta, Proceed
-from dejima.simulation.actions import UpdateItem, UpdatePair
-from dejima.simulation.layout import PAIR_SIDES, GroupLayout, Layout, PeerLayout
-from dejima.simulation.network import Conditions
-from dejima.simulation.safety import check_safety
-from dejima.simulation.schema import STATE_QUERY, build_alliance, open_databases
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import UpdateItem, UpdatePair
+from dejima.verification.simulation.layout import PAIR_SIDES, GroupLayout, Layout, PeerLayout
+from dejima.verification.simulation.network import Conditions
+from dejima.verification.simulation.safety import check_safety
+from dejima.verification.simulation.schema import STATE_QUERY, build_alliance, open_databases
 from tests.protocol.scenarios import (
     LayoutScenario,
     Scenario,

@@ -4,9 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from dejima.config.model import ColumnType, Group, Share, SharedTable
+from dejima.model.transactions import Status
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.messages import CopyChunk, Decision, GroupOffer, Stage
-from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 TABLE = SharedTable(("id",), dict.fromkeys(("id", "value"), ColumnType.INTEGER))

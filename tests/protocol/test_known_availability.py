@@ -2,10 +2,10 @@
 
 import pytest
 
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Accept, Promise, Register
 from dejima.protocol.messages import Decision
-from dejima.protocol.witness_messages import Accept, Promise, Register
-from dejima.simulation.actions import IncrementCounter, UpdateItem
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import IncrementCounter, UpdateItem
 from tests.protocol.scenarios import LayoutScenario
 from tests.protocol.test_disk_loss import deliver_lost_vote
 from tests.protocol.test_voided_votes import lose_vote

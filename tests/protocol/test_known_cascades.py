@@ -2,8 +2,8 @@
 
 import pytest
 
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Delta
-from dejima.transactions import Status
 from tests.protocol import test_joins as joins
 from tests.protocol.test_amendments import AUDIT_TRIGGER, CAP, create_scenario, define_peer, run_write
 from tests.protocol.test_side_effects import OTHER_UPDATE, define_trigger

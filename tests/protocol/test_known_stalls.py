@@ -5,11 +5,11 @@ from random import Random
 import pytest
 
 from dejima.config.model import Settings, Share
+from dejima.model.transactions import Status
 from dejima.protocol.messages import ChunkRequest
 from dejima.protocol.transactions.admission import BatchSizeLimit
-from dejima.simulation.actions import UpdateItem, UpdatePair
-from dejima.simulation.schema import STATE_QUERY, build_alliance, open_databases
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import UpdateItem, UpdatePair
+from dejima.verification.simulation.schema import STATE_QUERY, build_alliance, open_databases
 from tests.protocol.scenarios import Scenario, SqlAction, create_rule_scenario
 from tests.protocol.test_admission import list_limits
 from tests.protocol.test_hints import generate_cyclic_layout

@@ -6,14 +6,14 @@ from typing import NamedTuple
 import pytest
 
 from dejima.config.model import RejectRule, Settings, Share
-from dejima.database.chunks import MAX_CHUNK_BYTES, unpack_changes
-from dejima.database.jobs import RunTrials
+from dejima.engine.chunks.encoding import MAX_CHUNK_BYTES, unpack_changes
+from dejima.engine.jobs import RunTrials
+from dejima.model.transactions import Statement, Status
 from dejima.protocol.attempts.transfer import WINDOW_CHUNK_COUNT
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.messages import ChunkReply, ChunkRequest, Confirm, Decision, Delta, DeltaOffer, Vote
 from dejima.protocol.records import Prepared
-from dejima.simulation import reconfiguration
-from dejima.transactions import Statement, Status
+from dejima.verification.simulation import reconfiguration
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 ROW_COUNT = 120

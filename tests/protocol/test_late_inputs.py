@@ -4,9 +4,9 @@ import pytest
 from msgspec import structs
 
 from dejima.config.model import Settings, Share
-from dejima.database.chunks import unpack_changes
+from dejima.engine.chunks.encoding import unpack_changes
+from dejima.model.transactions import Status
 from dejima.protocol.messages import ChunkReply, Delta, DeltaOffer
-from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 SECRET = 424242

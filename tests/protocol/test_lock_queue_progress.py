@@ -1,8 +1,8 @@
 """The vote deadline of an attempt that waits behind older transactions at another member."""
 
 from dejima.config.model import Settings
-from dejima.simulation.network import Conditions
-from dejima.transactions import Status
+from dejima.model.transactions import Status
+from dejima.verification.simulation.network import Conditions
 from tests.protocol.scenarios import SqlAction
 from tests.protocol.test_split_rows import create_scenario
 

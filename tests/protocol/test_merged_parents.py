@@ -3,8 +3,8 @@
 import pytest
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
-from dejima.simulation.database import ReusableDatabase
-from dejima.transactions import Status
+from dejima.model.transactions import Status
+from dejima.verification.simulation.database import ReusableDatabase
 from tests.protocol.scenarios import Scenario, SqlAction
 
 SCHEMA = """CREATE TABLE driver (id BIGINT PRIMARY KEY, x BIGINT);

@@ -4,11 +4,8 @@ import math
 
 import pytest
 
-from dejima.changes import READ
+from dejima.model.changes import READ
 from dejima.protocol import trial_runner
-from dejima.protocol.apply.history import CommitHistory
-from dejima.protocol.apply.ordering import TimestampOrder
-from dejima.protocol.apply.queue import ApplyQueue
 from dejima.protocol.attempts import participant
 from dejima.protocol.attempts.cascade import Cascade
 from dejima.protocol.attempts.client_run import ClientRun
@@ -16,19 +13,22 @@ from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.table import AttemptTable
-from dejima.protocol.decision.delivery import Delivery
-from dejima.protocol.decision.fencing import Fencing
-from dejima.protocol.decision.watches import WatchQuorum
-from dejima.protocol.decision.witness import Witness
-from dejima.protocol.decision.witness_store import WitnessStore
-from dejima.protocol.decision.witness_view import WitnessView
-from dejima.protocol.locks import LockTable
+from dejima.protocol.consensus.delivery import Delivery
+from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.consensus.watches import WatchQuorum
+from dejima.protocol.consensus.witness import Witness
+from dejima.protocol.consensus.witness_store import WitnessStore
+from dejima.protocol.consensus.witness_view import WitnessView
 from dejima.protocol.messages import Floor, Vote
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.peer import Peer
+from dejima.protocol.sequencer.apply_queue import ApplyQueue
+from dejima.protocol.sequencer.history import CommitHistory
+from dejima.protocol.sequencer.locks import LockTable
+from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.table import TransactionTable
-from dejima.simulation.run import run_seed
-from dejima.simulation.scheduler import ViolationError
+from dejima.verification.simulation.run import run_seed
+from dejima.verification.simulation.scheduler import ViolationError
 from tests.protocol import (
     test_asynchronous_trials,
     test_commit,

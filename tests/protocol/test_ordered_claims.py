@@ -5,11 +5,11 @@ from random import Random
 import pytest
 
 from dejima.config.model import RejectRule, Settings, Share
-from dejima.database.jobs import RunTrials
-from dejima.database.managed import ManagedDatabase
+from dejima.engine.jobs import RunTrials
+from dejima.engine.reconfigurable_database import ManagedDatabase
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Decision
-from dejima.simulation.network import Conditions
-from dejima.transactions import Status
+from dejima.verification.simulation.network import Conditions
 from tests.protocol.claim_runs import run_claim_seed
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 

@@ -1,7 +1,7 @@
 from dejima.config.model import Settings
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Decision, Delta, Floor, Vote, VoteType
-from dejima.simulation.actions import AnnotateItem, CopyItem, UpdateItem
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import AnnotateItem, CopyItem, UpdateItem
 from tests.protocol.scenarios import LayoutScenario
 
 

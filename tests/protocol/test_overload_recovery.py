@@ -2,9 +2,9 @@
 
 import pytest
 
-from dejima.database.jobs import RunTrials
-from dejima.simulation.actions import UpdateItem
-from dejima.transactions import Status
+from dejima.engine.jobs import RunTrials
+from dejima.model.transactions import Status
+from dejima.verification.simulation.actions import UpdateItem
 from tests.protocol.open_loop import HOT_UPDATE, InsertRow, count_failures, create_chain, run_load
 from tests.protocol.scenarios import LayoutScenario
 

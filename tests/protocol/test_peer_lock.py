@@ -1,11 +1,11 @@
 """A session that changes the schema excludes all other transactions of its peer."""
 
-from dejima.changes import EXCLUSIVE
-from dejima.database.interface import Step
-from dejima.protocol.locks import PEER_LOCK
+from dejima.engine.interface import Step
+from dejima.model.changes import EXCLUSIVE
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Delta
-from dejima.simulation.actions import UpdateItem
-from dejima.transactions import Status
+from dejima.protocol.sequencer.locks import PEER_LOCK
+from dejima.verification.simulation.actions import UpdateItem
 from tests.protocol.scenarios import LayoutScenario
 
 

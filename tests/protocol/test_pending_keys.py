@@ -3,10 +3,10 @@
 import pytest
 
 from dejima.config.model import Retention, Settings
-from dejima.database.jobs import LookUpResults
+from dejima.engine.jobs import LookUpResults
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Confirm
-from dejima.simulation.actions import UpdateItem
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import UpdateItem
 from tests.protocol.scenarios import LayoutScenario
 
 RETENTION_SECONDS = 10

@@ -3,9 +3,9 @@
 from msgspec import msgpack
 
 from dejima.config.model import Share
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Delta, Vote
-from dejima.simulation.actions import IncrementCounter, UpdateItem
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import IncrementCounter, UpdateItem
 from tests.protocol.scenarios import LayoutScenario, SqlAction, create_rule_scenario
 
 

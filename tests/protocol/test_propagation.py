@@ -1,10 +1,10 @@
 import pytest
 
 from dejima.config.model import Share
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Accept
 from dejima.protocol.messages import Decision, Delta, Vote, VoteType
-from dejima.protocol.witness_messages import Accept
-from dejima.simulation.actions import UpdateItem, UpdatePair
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import UpdateItem, UpdatePair
 from tests.protocol.scenarios import LayoutScenario, SqlAction, create_rule_scenario, send_partial_inputs
 
 

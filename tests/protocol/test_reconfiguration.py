@@ -3,17 +3,17 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from dejima.model.transactions import Status
 from dejima.protocol.interface import ProtocolViolationError
-from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.groups import compute_fingerprint
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.tracking import TrackedCopy
 from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState, Decision, Delta, GroupOffer, Stage
-from dejima.simulation.actions import UpdateItem
-from dejima.simulation.layout import PeerLayout
-from dejima.simulation.reconfiguration import run_seed
-from dejima.simulation.scheduler import ViolationError
-from dejima.transactions import Status
+from dejima.protocol.sequencer.locks import LockTable
+from dejima.verification.simulation.actions import UpdateItem
+from dejima.verification.simulation.layout import PeerLayout
+from dejima.verification.simulation.reconfiguration import run_seed
+from dejima.verification.simulation.scheduler import ViolationError
 from tests.protocol.scenarios import LayoutScenario
 
 SEEDS = [*range(10), 556, 589, 2341]

@@ -2,10 +2,10 @@
 
 from msgspec.structs import replace
 
+from dejima.backends.connect import MEMORY_URL, open_database
 from dejima.config.model import Share
-from dejima.database.connect import MEMORY_URL, open_database
-from dejima.protocol.witness_messages import Accept, BallotReply
-from dejima.transactions import Status
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Accept, BallotReply
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 RIDES = "CREATE TABLE ride (id INTEGER PRIMARY KEY, value INTEGER);"

@@ -1,8 +1,8 @@
 """A replaced primary still runs, and gets messages about the attempts of its successor."""
 
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Vote
-from dejima.simulation.actions import UpdateItem
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import UpdateItem
 from tests.protocol.scenarios import LayoutScenario
 
 

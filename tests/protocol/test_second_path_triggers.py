@@ -3,7 +3,7 @@
 import pytest
 
 from dejima.config.model import Share
-from dejima.transactions import Status
+from dejima.model.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 from tests.protocol.test_late_inputs import share_columns
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from dejima.transactions import Status
+from dejima.model.transactions import Status
 from tests.protocol.test_amendments import AUDIT_TRIGGER, TOPOLOGIES, create_scenario, define_peer, run_write
 from tests.protocol.test_side_effects import OTHER_UPDATE, define_trigger
 

@@ -5,8 +5,8 @@ from itertools import product
 import pytest
 
 from dejima.config.model import RejectRule, Settings, Share
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Delta
-from dejima.transactions import Status
 from tests.protocol.scenarios import create_rule_scenario
 from tests.protocol.test_amendments import (
     COLUMNS,
@@ -66,7 +66,7 @@ def test_side_effect_of_an_amended_write_has_its_author():
 
 
 def test_side_effect_past_the_key_limit_has_its_author(monkeypatch):
-    monkeypatch.setattr("dejima.changes.MAX_SIDE_EFFECT_KEY_COUNT", 0)
+    monkeypatch.setattr("dejima.model.changes.MAX_SIDE_EFFECT_KEY_COUNT", 0)
     peers = {"b": define_peer(define_trigger(OTHER_UPDATE)), "c": define_rejecter(FORBIDDEN_CHANGE)}
     check_outcomes(create_scenario("ab bd dc", **peers), "c")
 

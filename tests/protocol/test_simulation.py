@@ -5,9 +5,9 @@ from collections import Counter
 
 import pytest
 
-from dejima.protocol.decision.vouching import HEARTBEAT_SECONDS
-from dejima.simulation.run import run_seed
-from dejima.simulation.scale import measure_alliance
+from dejima.protocol.consensus.vouching import HEARTBEAT_SECONDS
+from dejima.verification.simulation.run import run_seed
+from dejima.verification.simulation.scale import measure_alliance
 
 QUICK_SEEDS = range(30)
 ONCE_FAILED_SEEDS = [

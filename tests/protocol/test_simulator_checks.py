@@ -4,13 +4,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from dejima.database.scans import ScanError
-from dejima.simulation.actions import IncrementCounter
-from dejima.simulation.clients import Reply
-from dejima.simulation.scans import SimulatedScanRunner
-from dejima.simulation.scheduler import ViolationError
-from dejima.simulation.workload import Workload
-from dejima.transactions import Outcome, Refusal, Status
+from dejima.engine.copies.scans import ScanError
+from dejima.model.transactions import Outcome, Refusal, Status
+from dejima.verification.simulation.actions import IncrementCounter
+from dejima.verification.simulation.clients import Reply
+from dejima.verification.simulation.scans import SimulatedScanRunner
+from dejima.verification.simulation.scheduler import ViolationError
+from dejima.verification.simulation.workload import Workload
 from tests.protocol.scenarios import LayoutScenario
 
 

@@ -3,9 +3,9 @@
 import pytest
 
 from dejima.config.model import Settings, Share
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Vote
 from dejima.protocol.transactions.admission import AdmissionLimit
-from dejima.transactions import Status
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 SCHEMA = """CREATE TABLE entry (id INTEGER PRIMARY KEY, value INTEGER);

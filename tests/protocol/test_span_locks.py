@@ -1,9 +1,9 @@
 from hypothesis import given
 from hypothesis import strategies as st
 
-from dejima.changes import EXCLUSIVE, READ, WRITE
-from dejima.protocol.locks import LockOwner, LockTable
-from dejima.spans import HAS_SPANS, SPAN, create_range_span, have_conflict, pack_locks
+from dejima.model.changes import EXCLUSIVE, READ, WRITE
+from dejima.model.spans import HAS_SPANS, SPAN, create_range_span, have_conflict, pack_locks
+from dejima.protocol.sequencer.locks import LockOwner, LockTable
 
 VALUES = st.integers(0, 5)
 ZONES = st.integers(0, 1)

@@ -2,9 +2,9 @@
 
 import pytest
 
-from dejima.changes import EXCLUSIVE, READ, WRITE
+from dejima.model.changes import EXCLUSIVE, READ, WRITE
+from dejima.model.spans import HAS_SPANS, SpanIndex, create_range_span
 from dejima.rules.locks.escalation import LockEscalator
-from dejima.spans import HAS_SPANS, SpanIndex, create_range_span
 
 
 @pytest.mark.parametrize(

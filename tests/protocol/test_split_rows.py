@@ -15,10 +15,10 @@ from dejima.config.model import (
     Share,
     SharedTable,
 )
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Delta
-from dejima.simulation.database import ReusableDatabase
-from dejima.simulation.network import Conditions
-from dejima.transactions import Status
+from dejima.verification.simulation.database import ReusableDatabase
+from dejima.verification.simulation.network import Conditions
 from tests.protocol.scenarios import Scenario, SqlAction
 from tests.protocol.test_amendments import run_write
 

@@ -2,10 +2,10 @@
 
 import pytest
 
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Decision, Pong
-from dejima.simulation.actions import UpdateItem
-from dejima.simulation.network import Conditions
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import UpdateItem
+from dejima.verification.simulation.network import Conditions
 from tests.protocol.scenarios import LayoutScenario
 
 SLOW_ITEM = 10

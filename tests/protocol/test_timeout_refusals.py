@@ -3,9 +3,9 @@
 import pytest
 
 from dejima.config.model import Settings
+from dejima.model.transactions import Status
 from dejima.protocol.messages import Decision, Vote
-from dejima.simulation.actions import UpdateItem
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import UpdateItem
 from tests.protocol.scenarios import LayoutScenario
 
 

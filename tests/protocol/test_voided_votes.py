@@ -2,11 +2,11 @@
 
 import pytest
 
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import BallotReply, Promise, Register, Trim, Voided
 from dejima.protocol.messages import Vote
-from dejima.protocol.witness_messages import BallotReply, Promise, Register, Trim, Voided
-from dejima.simulation.actions import UpdateItem
-from dejima.simulation.log import SimulatedLog
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import UpdateItem
+from dejima.verification.simulation.log import SimulatedLog
 from tests.protocol.scenarios import LayoutScenario
 
 

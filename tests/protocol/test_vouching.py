@@ -2,13 +2,13 @@
 
 import pytest
 
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Heartbeat, Register, RegisterReply
 from dejima.protocol.messages import Confirm, Decision, Vote
-from dejima.protocol.witness_messages import Heartbeat, Register, RegisterReply
-from dejima.simulation.actions import IncrementCounter, UpdateItem
-from dejima.simulation.layout import PeerLayout
-from dejima.simulation.log import SimulatedLog
-from dejima.simulation.scheduler import ViolationError
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import IncrementCounter, UpdateItem
+from dejima.verification.simulation.layout import PeerLayout
+from dejima.verification.simulation.log import SimulatedLog
+from dejima.verification.simulation.scheduler import ViolationError
 from tests.protocol.scenarios import LayoutScenario
 
 WITNESSES = ("w1", "w2", "w3")

@@ -4,11 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from dejima.config.model import ColumnType, Group, Share, SharedTable
+from dejima.model.transactions import Status
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.messages import Delegate, Delta
-from dejima.simulation.actions import UpdateItem
-from dejima.simulation.layout import PeerLayout
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import UpdateItem
+from dejima.verification.simulation.layout import PeerLayout
 from tests.protocol.scenarios import LayoutScenario, SqlAction, create_rule_scenario
 
 SCHEMA = """CREATE TABLE entry (id INTEGER PRIMARY KEY, value INTEGER, is_public INTEGER DEFAULT 1);

@@ -2,8 +2,8 @@
 
 import pytest
 
-from dejima.simulation.actions import UpdateItem
-from dejima.transactions import Status
+from dejima.model.transactions import Status
+from dejima.verification.simulation.actions import UpdateItem
 from tests.protocol.scenarios import LayoutScenario
 
 

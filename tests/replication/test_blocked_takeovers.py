@@ -7,9 +7,9 @@ from contextlib import ExitStack, closing, suppress
 import psutil
 import pytest
 
-from dejima.database.postgresql.connection import Connection
-from dejima.database.postgresql.installation import lock_database
-from dejima.database.postgresql.takeover import end_other_writers
+from dejima.backends.postgresql.connection import Connection
+from dejima.backends.postgresql.schema.installation import lock_database
+from dejima.backends.postgresql.takeover import end_other_writers
 from dejima.errors import DatabaseUnavailableError
 from dejima.replication.epochs import read_primary_epoch, store_primary_epoch
 from dejima.tools.endpoints import find_peer_launch
@@ -27,7 +27,7 @@ STANDBY_BACKEND_QUERY = (
 )
 SUSPENDING_MODULE = """
 import os, pathlib, signal
-from dejima.database.postgresql import database
+from dejima.backends.postgresql import database
 
 def read_schema(connection, config, original=database._read_schema):
     pid_file = pathlib.Path(__file__).with_name("backend_pid")

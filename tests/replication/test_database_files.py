@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from dejima.database.sqlite.direct_changes import export_tables, import_tables
+from dejima.backends.sqlite.direct_changes import export_tables, import_tables
 from tests.support.clusters import run_command, wait_until
 from tests.support.replicas import (
     INCREMENT,

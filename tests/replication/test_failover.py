@@ -16,11 +16,11 @@ import httpx
 import psycopg
 import pytest
 
-from dejima.history.faults.proxy import Proxy
-from dejima.protocol.decision.vouching import HEARTBEAT_SECONDS
+from dejima.protocol.consensus.vouching import HEARTBEAT_SECONDS
 from dejima.tools import postgresql
 from dejima.tools.manifest import RunDirectory
-from tests.postgresql.test_server_failures import Servers
+from dejima.verification.history.faults.proxy import Proxy
+from tests.backends.postgresql.test_server_failures import Servers
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.replicas import (

@@ -4,7 +4,7 @@ from contextlib import closing
 
 import pytest
 
-from dejima.transactions import Status
+from dejima.model.transactions import Status
 from tests.replication.test_provisional_primary import list_witnesses
 from tests.replication.test_schedules import Scenario
 

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 import uvloop
 
-from dejima.api.listener import ClientConnection, Listener
+from dejima.frontends.listener import ClientConnection, Listener
 
 
 @pytest.mark.parametrize("iteration_count", range(4))

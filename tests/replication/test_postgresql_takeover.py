@@ -5,11 +5,11 @@ from contextlib import closing
 import psycopg
 import pytest
 
-from dejima.database.connect import open_database
-from dejima.database.interface import Commit
-from dejima.database.postgresql import store
+from dejima.backends.connect import open_database
+from dejima.backends.postgresql.apply import store
+from dejima.engine.interface import Commit
 from dejima.errors import DatabaseUnavailableError
-from tests.database.members import Member, build_step, define_share
+from tests.support.members import Member, build_step, define_share
 
 SCHEMA = "CREATE TABLE item (id serial PRIMARY KEY, amount int); INSERT INTO item (amount) VALUES (0), (0)"
 SHARE = define_share("pool.item", "id, amount", "SELECT id, amount FROM item")

@@ -8,10 +8,10 @@ import apsw
 import psycopg
 import pytest
 
+from dejima.model.transactions import Status
 from dejima.runtime.mirror_client import RemoteMirror
-from dejima.simulation.standbys.run import StandbyRun
 from dejima.storage.interface import MirrorUnavailableError
-from dejima.transactions import Status
+from dejima.verification.simulation.standbys.run import StandbyRun
 from tests.replication.test_schedules import Scenario, run_schedule
 from tests.support.clusters import wait_until
 from tests.support.replicas import (

@@ -6,10 +6,10 @@ from unittest.mock import Mock
 import pytest
 from msgspec import msgpack
 
+from dejima.model.transactions import Status
 from dejima.replication.messages import Inspect
-from dejima.simulation.standbys.faults import ReplicaFaults
-from dejima.simulation.standbys.run import StandbyRun
-from dejima.transactions import Status
+from dejima.verification.simulation.standbys.faults import ReplicaFaults
+from dejima.verification.simulation.standbys.run import StandbyRun
 from tests.replication.test_schedules import Scenario, run_schedule
 from tests.support.clusters import wait_until
 from tests.support.replicas import INCREMENT, create_replicated_alliance, find_primary, wait_until_in_sync

@@ -7,8 +7,8 @@ from random import Random
 import pytest
 
 from dejima.config.model import Alliance
-from dejima.protocol.decision.witness import Witness
-from dejima.protocol.witness_messages import ReplicaConfiguration
+from dejima.protocol.consensus.witness import Witness
+from dejima.protocol.consensus.witness_messages import ReplicaConfiguration
 from dejima.replication.register import ConfigurationRegister
 
 WITNESSES = ("w1", "w2", "w3")

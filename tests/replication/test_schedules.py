@@ -6,15 +6,15 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from dejima.protocol.decision.witness import Witness
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness import Witness
 from dejima.replication.election import Election
 from dejima.replication.primary import Primary
 from dejima.replication.standby_link import StandbyLink
-from dejima.simulation.actions import IncrementCounter
-from dejima.simulation.scheduler import ViolationError
-from dejima.simulation.standbys.run import StandbyRun, run_seed
 from dejima.storage.follower import LogFollower
-from dejima.transactions import Status
+from dejima.verification.simulation.actions import IncrementCounter
+from dejima.verification.simulation.scheduler import ViolationError
+from dejima.verification.simulation.standbys.run import StandbyRun, run_seed
 
 SEED_COUNT = 40
 

@@ -2,11 +2,11 @@
 
 import apsw
 
-from dejima.changes import READ, WRITE
-from dejima.database.sqlite.schema import read_catalog, read_tables
+from dejima.backends.sqlite.schema import read_catalog, read_tables
+from dejima.model.changes import READ, WRITE
+from dejima.model.spans import SpanIndex
 from dejima.rules.locks.planner import LockPlanner
 from dejima.rules.locks.reads import RowSource
-from dejima.spans import SpanIndex
 
 
 class LockedDatabase:

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from dejima.changes import READ
+from dejima.model.changes import READ
 from dejima.sql.errors import StatementError
 from tests.rules.lock_support import LockedDatabase, has_conflict
 

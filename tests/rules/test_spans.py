@@ -5,8 +5,8 @@ from random import Random
 import pytest
 from msgspec import msgpack
 
-from dejima.changes import EXCLUSIVE, READ, WRITE
-from dejima.spans import pack_locks
+from dejima.model.changes import EXCLUSIVE, READ, WRITE
+from dejima.model.spans import pack_locks
 from tests.rules.lock_support import has_conflict
 
 

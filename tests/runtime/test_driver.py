@@ -8,8 +8,8 @@ from types import SimpleNamespace
 
 import uvloop
 
-from dejima.database.jobs import RunTrials
-from dejima.database.waiting import run_in_thread
+from dejima.engine.jobs import RunTrials
+from dejima.engine.waiting import run_in_thread
 from dejima.errors import StorageError
 from dejima.protocol.interface import Effects
 from dejima.runtime import writer

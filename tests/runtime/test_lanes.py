@@ -5,7 +5,7 @@ from functools import partial
 import uvloop
 from greenlet import greenlet
 
-from dejima.database import waiting
+from dejima.engine import waiting
 from dejima.runtime.lanes import LanePool
 
 

@@ -12,7 +12,7 @@ from caio.linux_aio import Operation
 
 from dejima.errors import StorageError
 from dejima.runtime.writer import LogWriter
-from dejima.storage import spares
+from dejima.storage import preallocated_segments as spares
 from dejima.storage.directory import LogDirectory
 from dejima.storage.log import Log, decode_records
 

@@ -170,7 +170,7 @@ def test_failed_recycling_fails_the_next_checkpoint_and_leaves_no_gap(tmp_path, 
         for checkpoint in ("first", "second"):
             log.append_checkpoint([checkpoint])
         log.write_frames()
-        monkeypatch.setattr("dejima.storage.spares.sync_path", fail_sync)
+        monkeypatch.setattr("dejima.storage.preallocated_segments.sync_path", fail_sync)
         local.release_segments([0, 1])
         log.append_checkpoint(["third"])
         with pytest.raises(StorageError, match="Input/output error"):

@@ -5,8 +5,8 @@ from contextlib import closing
 import pytest
 from msgspec import msgpack
 
-from dejima.database.interface import Commit
-from dejima.database.timelines import TimelineHistory
+from dejima.engine.commits.timelines import TimelineHistory
+from dejima.engine.interface import Commit
 from dejima.protocol.records import LogHeader, PeerCheckpoint, Written
 from dejima.storage.directory import LogDirectory
 from dejima.storage.merged_log import MergedLog

@@ -9,8 +9,8 @@ import pytest
 
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Alliance, PeerConfig, Settings
-from dejima.database.interface import Commit
-from dejima.database.jobs import Apply, CheckServer
+from dejima.engine.interface import Commit
+from dejima.engine.jobs import Apply, CheckServer
 from dejima.protocol.records import PeerCheckpoint, Written
 from dejima.server.peer_storage import PeerStorage
 from dejima.storage import mirror

@@ -12,6 +12,6 @@ def run_demo(
     ] = math.inf,
 ) -> None:
     """Run a small alliance with live bookings."""
-    from dejima.demo import runner
+    from dejima.verification.demo import runner
 
     runner.run_demo(duration)

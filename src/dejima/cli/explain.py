@@ -24,7 +24,7 @@ def explain_peer(
     """Print the SQL and the locks of a member's shares, or the effect of statements. Nothing is committed."""
     import msgspec
 
-    from dejima.api.http.bodies import decode_transaction
+    from dejima.frontends.http.bodies import decode_transaction
     from dejima.tools import explain
 
     try:

@@ -8,9 +8,9 @@ import msgspec
 import typer
 from typer import Argument, Option
 
-from dejima.bench.parameters import DatabaseKind, GimletParameters, Load, read_parameters
 from dejima.cli.bench import GeneratedDirectory, JsonFile, OutputDirectory, Rate, RegionIndex, RegionReports
-from dejima.history.faults.kinds import FaultKind
+from dejima.verification.bench.parameters import DatabaseKind, GimletParameters, Load, read_parameters
+from dejima.verification.history.faults.kinds import FaultKind
 
 MAX_DURATION_SECONDS = 1e7
 SMALL_GIMLET = GimletParameters(scale=0.001, app_count=2, dispatcher_count=2, fleet_count=4, sql_fraction=0.5)
@@ -33,8 +33,8 @@ def run_faults(
     json_file: JsonFile = None,
 ) -> None:
     """Run an alliance, by default a small Gimlet, through random faults, and check its history."""
-    from dejima.bench.display import publish_verdict
-    from dejima.bench.promises import run_random_faults
+    from dejima.verification.bench.display import publish_verdict
+    from dejima.verification.bench.promises import run_random_faults
 
     parameters = read_parameters(template) if template else SMALL_GIMLET
     parameters = msgspec.structs.replace(parameters, database=database or parameters.database)
@@ -56,10 +56,10 @@ def observe_host(
     duration: Annotated[float, Option(min=0, help="Seconds of direct reads; 0 only searches the files.")] = 0,
 ) -> None:
     """Read this machine's databases directly, then search its nodes' files for private markers."""
-    from dejima.bench.benchmarks import list_counter_columns
-    from dejima.history.databases import create_database_readers, record_direct_reads
-    from dejima.history.files import open_recorder
-    from dejima.history.markers import scan_nodes
+    from dejima.verification.bench.benchmarks import list_counter_columns
+    from dejima.verification.history.databases import create_database_readers, record_direct_reads
+    from dejima.verification.history.files import open_recorder
+    from dejima.verification.history.markers import scan_nodes
 
     readers = create_database_readers(directory, list_counter_columns(read_parameters(directory)))
     with open_recorder(history_directory) as record:
@@ -77,8 +77,8 @@ def record_fault(
     end: Annotated[float, Option(help="The Unix time at which the nodes had recovered.")],
 ) -> None:
     """Record a fault from outside. `check` then accepts only the refusals that recorded faults explain."""
-    from dejima.history.files import open_recorder
-    from dejima.history.records import Fault
+    from dejima.verification.history.files import open_recorder
+    from dejima.verification.history.records import Fault
 
     if not 0 <= start <= end < math.inf:
         raise typer.BadParameter(f"--start {start} and --end {end} must be Unix times in ascending order")
@@ -95,8 +95,8 @@ def check_history(
     region_index: RegionIndex = None,
 ) -> None:
     """Check the histories of `dejima bench load --audit` against the promises and the running cluster."""
-    from dejima.bench.display import publish_verdict
-    from dejima.bench.promises import check_histories
+    from dejima.verification.bench.display import publish_verdict
+    from dejima.verification.bench.promises import check_histories
 
     publish_verdict(check_histories(directory, history_directories, region_index), json_file)
 
@@ -104,7 +104,7 @@ def check_history(
 @app.command("merge")
 def merge_region_verdicts(files: RegionReports, json_file: JsonFile = None) -> None:
     """Merge the results of `check --region-index`, and check the order of commits across regions."""
-    from dejima.bench.display import publish_verdict
-    from dejima.bench.merging import merge_verdicts, read_region_reports
+    from dejima.verification.bench.display import publish_verdict
+    from dejima.verification.bench.merging import merge_verdicts, read_region_reports
 
     publish_verdict(merge_verdicts(read_region_reports(files, "boundary_order")), json_file)

@@ -22,8 +22,8 @@ def run_simulation(
     if regions:
         _print_scaling(regions, seed)
         return
-    from dejima.simulation import reconfiguration, run
-    from dejima.simulation.standbys import run as standby_run
+    from dejima.verification.simulation import reconfiguration, run
+    from dejima.verification.simulation.standbys import run as standby_run
 
     run_seed = reconfiguration.run_seed if reconfigure else (standby_run if standbys else run).run_seed
     counts, failed_seeds = (
@@ -39,7 +39,7 @@ def run_simulation(
 
 
 def _print_scaling(region_counts: list[int], seed: int) -> None:
-    from dejima.simulation.scale import ScaleResult, measure_alliance
+    from dejima.verification.simulation.scale import ScaleResult, measure_alliance
 
     results = [measure_alliance(region_count, seed) for region_count in region_counts]
     for name, *values in zip(ScaleResult._fields, *results, strict=True):
@@ -47,7 +47,7 @@ def _print_scaling(region_counts: list[int], seed: int) -> None:
 
 
 def _trace_seed(run_seed: Callable[..., Counter[str]], seed: int) -> tuple[Counter[str], list[int]]:
-    from dejima.simulation.scheduler import ViolationError
+    from dejima.verification.simulation.scheduler import ViolationError
 
     try:
         return run_seed(seed, print), []
@@ -59,7 +59,7 @@ def _trace_seed(run_seed: Callable[..., Counter[str]], seed: int) -> tuple[Count
 def _sweep_seeds(
     run_seed: Callable[..., Counter[str]], first_seed: int, seed_count: int, process_count: int
 ) -> tuple[Counter[str], list[int]]:
-    from dejima.simulation.sweep import run_seeds
+    from dejima.verification.simulation.sweep import run_seeds
 
     counts: Counter[str] = Counter()
     failed_seeds = []

@@ -14,7 +14,7 @@ from dejima.client.errors import (
 )
 from dejima.client.results import Change, Commit, QueryResult, StatementResult, TransactionResult
 from dejima.client.synchronous import Client
-from dejima.transactions import AmendedRow, Statement
+from dejima.model.transactions import AmendedRow, Statement
 
 __all__ = [
     "AmendedRow",

@@ -17,10 +17,10 @@ from urllib.parse import quote
 import httpx
 import msgspec
 
-from dejima.api.limits import MAX_TIMEOUT_MS
 from dejima.client import errors
 from dejima.client.results import Commit, QueryResult, TransactionResult
-from dejima.transactions import Statement
+from dejima.frontends.limits import MAX_TIMEOUT_MS
+from dejima.model.transactions import Statement
 
 T = TypeVar("T")
 HttpClient = httpx.Client | httpx.AsyncClient

@@ -5,7 +5,7 @@ from typing import Any
 
 from msgspec import Struct
 
-from dejima.transactions import AmendedRow
+from dejima.model.transactions import AmendedRow
 
 
 class QueryResult(Struct):

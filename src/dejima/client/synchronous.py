@@ -10,7 +10,7 @@ import httpx
 from dejima.client import operations
 from dejima.client.errors import ClientError
 from dejima.client.results import Commit, QueryResult, TransactionResult
-from dejima.transactions import Statement
+from dejima.model.transactions import Statement
 
 
 class Client:

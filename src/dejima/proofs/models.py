@@ -5,8 +5,8 @@ from typing import Any
 
 import z3
 
-from dejima.changes import Row
 from dejima.config.model import ColumnType
+from dejima.model.changes import Row
 from dejima.proofs.formulas import Formula
 from dejima.proofs.obligations import Obligation
 from dejima.proofs.scenarios import Scenario, Tables, build_sample, infer_column_types

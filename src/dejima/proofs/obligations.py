@@ -6,7 +6,7 @@ from functools import lru_cache
 from msgspec import Struct
 
 from dejima.config.model import SharedTable
-from dejima.database.shares import SharedView
+from dejima.engine.shares import SharedView
 from dejima.rules.datalog.program import Program
 from dejima.rules.datalog.putback import DatalogPutback
 from dejima.rules.putbacks.compile import ROW_NAMES

@@ -9,10 +9,11 @@ from typing import Any
 
 from msgspec import Struct, structs
 
-from dejima.changes import Row
-from dejima.database.interface import PUTBACK_MISMATCH
-from dejima.database.refusals import StepError
-from dejima.database.shares import SharedView
+from dejima.engine.interface import PUTBACK_MISMATCH
+from dejima.engine.refusals import StepError
+from dejima.engine.shares import SharedView
+from dejima.model.changes import Row
+from dejima.model.transactions import RefusalError
 from dejima.proofs.obligations import GET_PUT, PUT_GET, DatalogObligation, Obligation, SqlObligation
 from dejima.proofs.sandbox import Sandbox
 from dejima.proofs.scenarios import Scenario, Tables
@@ -21,7 +22,6 @@ from dejima.rules.datalog.putback import DatalogPutback
 from dejima.rules.datalog.sources import SourceTable
 from dejima.rules.datalog.view_sql import ViewRenderer
 from dejima.rules.putbacks.form import Change
-from dejima.transactions import RefusalError
 
 ViewRows = dict[Row, Row]
 """Canonical rows by key."""

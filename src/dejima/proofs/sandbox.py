@@ -4,9 +4,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from dejima.changes import Row
-from dejima.database.execution import SqlExecutor
-from dejima.database.refusals import StepError
+from dejima.engine.refusals import StepError
+from dejima.engine.steps.execution import SqlExecutor
+from dejima.model.changes import Row
 from dejima.proofs.obligations import Obligation
 from dejima.proofs.scenarios import Tables, build_sample, infer_column_types
 from dejima.sql.text import quote_names, quote_table

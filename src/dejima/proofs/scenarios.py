@@ -8,8 +8,8 @@ from uuid import UUID
 
 from msgspec import Struct
 
-from dejima.changes import Row
 from dejima.config.model import ColumnType
+from dejima.model.changes import Row
 from dejima.proofs.obligations import DatalogObligation, Obligation, SqlObligation
 from dejima.rules.views.query import Query, resolve_query
 from dejima.rules.views.syntax import parse_select

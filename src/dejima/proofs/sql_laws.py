@@ -6,7 +6,7 @@ from dataclasses import replace
 import z3
 
 from dejima.config.model import ColumnType
-from dejima.database.origin import ORIGIN_FUNCTION
+from dejima.engine.origin import ORIGIN_FUNCTION
 from dejima.proofs.formulas import Formula
 from dejima.proofs.obligations import SqlObligation
 from dejima.proofs.symbolic.constraints import declare_state, iterate_constraints

@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 from contextlib import suppress
 
-from dejima.changes import Row
-from dejima.database.refusals import StepError
+from dejima.engine.refusals import StepError
+from dejima.model.changes import Row
 from dejima.proofs.obligations import GET_PUT, PUT_GET
 from dejima.proofs.replay import Counterexample, Replayer, ViewRows
 from dejima.proofs.sampling import DatabaseSampler

@@ -6,9 +6,9 @@ from typing import Any
 
 from msgspec import Struct
 
-from dejima.changes import Row
-from dejima.database.execution import SqlExecutor
-from dejima.database.shares import SharedView
+from dejima.engine.shares import SharedView
+from dejima.engine.steps.execution import SqlExecutor
+from dejima.model.changes import Row
 from dejima.proofs.obligations import GET_PUT, Obligation, SqlObligation
 from dejima.proofs.replay import Counterexample, Replayer
 from dejima.proofs.sampling import DatabaseSampler

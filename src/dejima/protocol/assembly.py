@@ -5,13 +5,9 @@ from functools import partial
 from random import Random
 from typing import Any
 
-from dejima.database.jobs import LockEstimator
-from dejima.database.scans import ScanRunner
-from dejima.protocol import messages, recovery_messages, witness_messages
-from dejima.protocol.apply.barrier import SnapshotBarrier
-from dejima.protocol.apply.history import CommitHistory
-from dejima.protocol.apply.ordering import TimestampOrder
-from dejima.protocol.apply.queue import ApplyQueue
+from dejima.engine.copies.scans import ScanRunner
+from dejima.engine.jobs import LockEstimator
+from dejima.protocol import messages, recovery_messages
 from dejima.protocol.attempts.amendments import RoundGrants
 from dejima.protocol.attempts.chunk_trials import ChunkTrials
 from dejima.protocol.attempts.coordinator import Coordinator
@@ -28,11 +24,18 @@ from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.transfer import DeltaTransfer
 from dejima.protocol.attempts.trials import AttemptTrials
 from dejima.protocol.clock import Clock
-from dejima.protocol.decision.consensus import Consensus
-from dejima.protocol.decision.delivery import Delivery
-from dejima.protocol.decision.fencing import Fencing
-from dejima.protocol.decision.vouching import Vouching
-from dejima.protocol.decision.witness_view import WitnessView
+from dejima.protocol.consensus import witness_messages
+from dejima.protocol.consensus.consensus import Consensus
+from dejima.protocol.consensus.delivery import Delivery
+from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.consensus.vouching import Vouching
+from dejima.protocol.consensus.witness_view import WitnessView
+from dejima.protocol.contention.coalescing import Coalescer
+from dejima.protocol.contention.delegation import ContentionRouter
+from dejima.protocol.contention.hot_keys import HotKeys
+from dejima.protocol.contention.scheduler import Scheduler
+from dejima.protocol.contention.turn_host import TurnHost
+from dejima.protocol.contention.turn_queue import TurnQueue
 from dejima.protocol.interface import (
     ProtocolViolationError,
 )
@@ -40,7 +43,6 @@ from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.key_digests import KeyDigester
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.manager import Reconfiguration
@@ -49,19 +51,18 @@ from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import Tracker
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recovery import RecoveredState
+from dejima.protocol.sequencer.apply_queue import ApplyQueue
+from dejima.protocol.sequencer.barrier import SnapshotBarrier
+from dejima.protocol.sequencer.history import CommitHistory
+from dejima.protocol.sequencer.locks import LockTable
+from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.status import create_status
 from dejima.protocol.transactions.clients import ClientRequests
-from dejima.protocol.transactions.coalescing import Coalescer
-from dejima.protocol.transactions.delegation import ContentionRouter
 from dejima.protocol.transactions.digest_store import KeyDigestStore
-from dejima.protocol.transactions.hot_keys import HotKeys
 from dejima.protocol.transactions.results import ResultLookup
 from dejima.protocol.transactions.retries import RetryTable
-from dejima.protocol.transactions.scheduler import Scheduler
 from dejima.protocol.transactions.sessions import Sessions
 from dejima.protocol.transactions.table import TransactionTable
-from dejima.protocol.transactions.turn_host import TurnHost
-from dejima.protocol.transactions.turn_queue import TurnQueue
 from dejima.protocol.trial_runner import TrialRunner
 
 _Handlers = dict[type, Callable[[str, Any], None]]

@@ -9,9 +9,9 @@ from typing import Any, Protocol
 
 from msgspec import Struct
 
-from dejima.database.interface import Operations
-from dejima.database.jobs import Job
-from dejima.transactions import Outcome, Statement, StatementResult
+from dejima.engine.interface import Operations
+from dejima.engine.jobs import Job
+from dejima.model.transactions import Outcome, Statement, StatementResult
 
 ReplyCallback = Callable[[Outcome], None]
 """Identifies a waiting client. The protocol returns it in `Effects.replies` once and never calls it."""

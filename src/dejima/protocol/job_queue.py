@@ -4,7 +4,7 @@ from collections import deque
 from functools import partial
 from typing import Any
 
-from dejima.database.jobs import Job, Procedure, is_exclusive
+from dejima.engine.jobs import Job, Procedure, is_exclusive
 from dejima.protocol.interface import ResultCallback
 from dejima.protocol.outbox import Outbox
 

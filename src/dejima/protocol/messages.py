@@ -10,13 +10,13 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from dejima.changes import Row, RowChange, RowUpdate, SideEffect
-from dejima.database.key_changes import KeyHistory
-from dejima.database.ranges import KeyRanges, RangeSummary
+from dejima.engine.copies.range_digests import KeyRanges, RangeSummary
+from dejima.engine.keys.key_changes import KeyHistory
+from dejima.model.changes import Row, RowChange, RowUpdate, SideEffect
+from dejima.model.transactions import Refusal
+from dejima.protocol.consensus.witness_messages import WitnessMessage
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.recovery_messages import RecoveryMessage
-from dejima.protocol.witness_messages import WitnessMessage
-from dejima.transactions import Refusal
 
 Hint = tuple[str, str, int]
 """A peer, and its digests of a shape to withhold and of the count of changed cells that ends the wait."""
@@ -178,7 +178,7 @@ class Confirm(_Message, tag=4):
 
     number: int
     position: bytes
-    """Encrypted: see `dejima.protocol.positions`."""
+    """Encrypted: see `dejima.protocol.sequencer.positions`."""
 
 
 class Finished(_Message, tag=5):

@@ -4,11 +4,11 @@ from collections import Counter, deque
 from collections.abc import Callable
 from typing import Any
 
-from dejima.database.jobs import Job
+from dejima.engine.jobs import Job
+from dejima.model.transactions import Outcome
 from dejima.protocol.interface import Effects, ReplyCallback, ResultCallback
 from dejima.protocol.messages import Message
 from dejima.protocol.records import Record
-from dejima.transactions import Outcome
 
 
 class Outbox:

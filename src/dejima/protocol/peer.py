@@ -5,12 +5,12 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
-from dejima.changes import LockSet
 from dejima.config.model import FAILOVER_TIMEOUT_SECONDS, Alliance
-from dejima.database.interface import Commit
-from dejima.database.jobs import CheckServer, DiscardPrepared, Procedure
+from dejima.engine.interface import Commit
+from dejima.engine.jobs import CheckServer, DiscardPrepared, Procedure
+from dejima.model.changes import LockSet
+from dejima.model.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 from dejima.protocol import messages
-from dejima.protocol.apply.queue import QueuedCommit
 from dejima.protocol.assembly import PeerAssembly
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.interface import (
@@ -23,9 +23,9 @@ from dejima.protocol.interface import (
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.records import PeerCheckpoint
 from dejima.protocol.recovery import RecoveredState
+from dejima.protocol.sequencer.apply_queue import QueuedCommit
 from dejima.protocol.transactions.sessions import Session
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
 
 class Peer(PeerAssembly):

@@ -4,13 +4,13 @@ from collections.abc import Mapping
 
 from msgspec import Struct, msgpack
 
-from dejima.changes import LockSet
 from dejima.config.model import Group, Share
-from dejima.database.interface import Commit
-from dejima.database.timelines import TimelineHistory
+from dejima.engine.commits.timelines import TimelineHistory
+from dejima.engine.interface import Commit
+from dejima.model.changes import LockSet
+from dejima.protocol.consensus.witness_messages import CommitRecord, DecisionLog, PeerMark, Trim
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.messages import Stage
-from dejima.protocol.witness_messages import CommitRecord, DecisionLog, PeerMark, Trim
 
 
 class _Record(Struct, array_like=True, gc=False):

@@ -6,10 +6,10 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from dejima.database.interface import Commit
-from dejima.database.key_changes import list_client_results
+from dejima.engine.interface import Commit
+from dejima.engine.keys.key_changes import list_client_results
+from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.identifiers import AttemptId
-from dejima.protocol.positions import upgrade_position
 from dejima.protocol.records import (
     Acknowledged,
     Applied,
@@ -29,7 +29,7 @@ from dejima.protocol.records import (
     Written,
     decode_configuration,
 )
-from dejima.protocol.witness_messages import CommitRecord
+from dejima.protocol.sequencer.positions import upgrade_position
 
 RECENT_COMMIT_COUNT = 16
 

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec import structs
 
-from dejima.transactions import Refusal, Status
+from dejima.model.transactions import Refusal, Status
 
 NON_CONVERGENT = "non_convergent"
 ROW_CONSTRAINT_CODES = ("check_violation", "not_null_violation")

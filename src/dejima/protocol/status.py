@@ -1,16 +1,16 @@
 """Summarizes a peer's components for its operator."""
 
-from dejima.changes import LockKey
+from dejima.model.changes import LockKey
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock
+from dejima.protocol.contention.hot_keys import HotKeys
 from dejima.protocol.identifiers import format_attempt_id
 from dejima.protocol.interface import PeerStatus
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.locks import LockOwner
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.transactions.hot_keys import HotKeys
+from dejima.protocol.sequencer.locks import LockOwner
 from dejima.protocol.transactions.table import TransactionTable
 
 

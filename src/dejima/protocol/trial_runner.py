@@ -11,13 +11,13 @@ from enum import Enum, auto
 from functools import partial
 from typing import Any, TypeVar
 
-from dejima.database.interface import Trial, TrialRequest
-from dejima.database.jobs import PARTITIONS_CHANGED, CaptureStep, LockEstimator, RunLargeStep, RunTrials
-from dejima.protocol.apply.history import CommitHistory
+from dejima.engine.interface import Trial, TrialRequest
+from dejima.engine.jobs import PARTITIONS_CHANGED, CaptureStep, LockEstimator, RunLargeStep, RunTrials
 from dejima.protocol.clock import Clock
 from dejima.protocol.job_queue import JobQueue
-from dejima.protocol.locks import LockOwner, LockTable
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.sequencer.history import CommitHistory
+from dejima.protocol.sequencer.locks import LockOwner, LockTable
 
 _SLOW_JOB_SECONDS = 0.02
 """Further trials wait this long for a running job. Then they get a job of their own."""

@@ -2,10 +2,10 @@
 
 from typing import Any
 
+from dejima.model.transactions import Outcome
 from dejima.protocol import messages, recovery_messages
 from dejima.protocol.interface import ReplyCallback
 from dejima.replication.primary import Primary
-from dejima.transactions import Outcome
 
 _STATE_REPORTS = (
     messages.DelegateReply,

@@ -7,14 +7,14 @@ from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
-from dejima.database.managed import ManagedDatabase
-from dejima.database.sqlite.direct_changes import (
+from dejima.backends.sqlite.direct_changes import (
     export_unguarded_tables,
     export_unmanaged_tables,
     get_digest_path,
     has_logged_indexes,
     read_schema_version,
 )
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.errors import StorageError
 from dejima.replication.messages import REQUEST_TIMEOUT_SECONDS, BeginUpload, StandbyClient
 from dejima.replication.primary import Primary

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from dejima.protocol.witness_messages import ReplicaConfiguration
+from dejima.protocol.consensus.witness_messages import ReplicaConfiguration
 from dejima.replication.messages import GrantEpoch, Inspect, StandbyClient, StandbyState
 from dejima.replication.register import ConfigurationRegister
 from dejima.replication.standby import StandbyServer

@@ -9,10 +9,10 @@ from pathlib import Path
 import apsw
 from msgspec import DecodeError, msgpack
 
-from dejima.database.sqlite.connection import open_connection
-from dejima.database.sqlite.direct_changes import compute_row_digest, list_unmanaged_tables
-from dejima.database.sqlite.guards import list_guarded_tables
-from dejima.database.sqlite.schema import list_table_names
+from dejima.backends.sqlite.connection import open_connection
+from dejima.backends.sqlite.direct_changes import compute_row_digest, list_unmanaged_tables
+from dejima.backends.sqlite.guards import list_guarded_tables
+from dejima.backends.sqlite.schema import list_table_names
 
 Digests = dict[str, bytes]
 """By table. The digest is empty for a table that a replay writes."""

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct, msgpack
 
-from dejima.database.sqlite.direct_changes import SchemaVersion, read_position, read_schema_version
+from dejima.backends.sqlite.direct_changes import SchemaVersion, read_position, read_schema_version
 from dejima.runtime import mirror_protocol
 from dejima.runtime.mirror_client import RemoteMirror
 

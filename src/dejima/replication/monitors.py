@@ -5,14 +5,14 @@ import time
 from contextlib import closing, suppress
 from typing import TYPE_CHECKING, cast
 
-from dejima.database.managed import ManagedDatabase
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.errors import StorageError
 from dejima.replication.messages import ProbeDatabase, RequestSwitchover
 from dejima.replication.primary import Primary
 from dejima.storage.interface import MirrorUnavailableError
 
 if TYPE_CHECKING:
-    from dejima.database.postgresql.database import PostgresqlDatabase
+    from dejima.backends.postgresql.database import PostgresqlDatabase
 
 CHECK_INTERVAL_SECONDS = 1.0
 PROBE_TIMEOUT_SECONDS = 10.0
@@ -22,7 +22,7 @@ MAX_SILENCE_SECONDS = 5.0
 
 async def probe_database(url: str) -> bool:
     """Return whether a writable PostgreSQL server accepts a new connection at `url`."""
-    from dejima.database.postgresql.connection import probe_server
+    from dejima.backends.postgresql.connection import probe_server
 
     try:
         await asyncio.to_thread(probe_server, url)
@@ -45,7 +45,7 @@ async def watch_server_replies(database: ManagedDatabase) -> None:
 
 async def _reclaim_writer_lock(primary: Primary, database: ManagedDatabase) -> None:
     """A replaced replica that resumes its takeover gets that lock, and may never learn of its successor."""
-    from dejima.database.postgresql.takeover import end_lock_holder
+    from dejima.backends.postgresql.takeover import end_lock_holder
 
     store = cast("PostgresqlDatabase", database.adapter).store
     if store.is_locked_out:

@@ -9,12 +9,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from dejima.backends.connect import get_sqlite_path
 from dejima.config.launch import PeerLaunch
-from dejima.database.connect import get_sqlite_path
 from dejima.errors import ReplacedError, StorageError
+from dejima.protocol.consensus.witness_messages import ReplicaConfiguration
 from dejima.protocol.interface import ReplicaStatus
 from dejima.protocol.recovery import recover_state
-from dejima.protocol.witness_messages import ReplicaConfiguration
 from dejima.replication.election import REQUEST_TIMEOUT_SECONDS, ProvisionalConfiguration
 from dejima.replication.keep_alive import KeepAliveSender
 from dejima.replication.messages import Inspect, KeepAlive, StandbyClient, StandbyState

@@ -6,7 +6,7 @@ from contextlib import suppress
 from random import Random
 from typing import Any
 
-from dejima.protocol.witness_messages import ReplicaConfiguration, ReplicaReply, ReplicaRequest
+from dejima.protocol.consensus.witness_messages import ReplicaConfiguration, ReplicaReply, ReplicaRequest
 
 RESEND_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 0.03

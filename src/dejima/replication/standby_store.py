@@ -10,21 +10,21 @@ from threading import Event, Lock, RLock, Thread
 
 import apsw
 
-from dejima.config.launch import PeerLaunch
-from dejima.database import waiting
-from dejima.database.connect import get_sqlite_path
-from dejima.database.jobs import CheckServer
-from dejima.database.managed import ManagedDatabase
-from dejima.database.sqlite.connection import open_connection
-from dejima.database.sqlite.damage import check_marked_database, check_structure
-from dejima.database.sqlite.direct_changes import (
+from dejima.backends.connect import get_sqlite_path
+from dejima.backends.sqlite.connection import open_connection
+from dejima.backends.sqlite.damage import check_marked_database, check_structure
+from dejima.backends.sqlite.direct_changes import (
     SchemaVersion,
     get_digest_path,
     read_schema_version,
 )
-from dejima.database.sqlite.snapshots import open_snapshot
-from dejima.database.timelines import read_history
-from dejima.database.unlogged_tables import update_unlogged_tables
+from dejima.backends.sqlite.snapshots import open_snapshot
+from dejima.config.launch import PeerLaunch
+from dejima.engine import waiting
+from dejima.engine.commits.timelines import read_history
+from dejima.engine.jobs import CheckServer
+from dejima.engine.migrations.unlogged_tables import update_unlogged_tables
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.errors import ConfigurationError, DejimaError, StorageError
 from dejima.replication.imported_rows import compute_file_digests, record_digests
 from dejima.replication.standby_writes import DirectWriteKeeper
@@ -210,9 +210,9 @@ class StandbyStore:
         self._stop_event.set()
         self._thread.join(UNBLOCK_INTERVAL_SECONDS)
         while self._path is None and self._thread.is_alive():
-            from dejima.database.postgresql.connection import Connection
-            from dejima.database.postgresql.prepared import cancel_waiting_ddl
-            from dejima.database.postgresql.takeover import end_blocking_writers
+            from dejima.backends.postgresql.apply.prepared import cancel_waiting_ddl
+            from dejima.backends.postgresql.connection import Connection
+            from dejima.backends.postgresql.takeover import end_blocking_writers
 
             with suppress(StorageError), closing(Connection(self._get_launch().database_url)) as connection:
                 end_blocking_writers(connection)

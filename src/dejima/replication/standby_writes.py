@@ -8,8 +8,7 @@ from typing import TYPE_CHECKING, cast
 
 import apsw
 
-from dejima.database.managed import ManagedDatabase
-from dejima.database.sqlite.direct_changes import (
+from dejima.backends.sqlite.direct_changes import (
     IndexDifference,
     compare_index_rows,
     connect_files,
@@ -18,7 +17,8 @@ from dejima.database.sqlite.direct_changes import (
     has_logged_indexes,
     import_attached_tables,
 )
-from dejima.database.sqlite.store import ScriptContextFactory
+from dejima.backends.sqlite.store import ScriptContextFactory
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.errors import StorageError
 from dejima.replication.imported_rows import (
     Digests,
@@ -30,7 +30,7 @@ from dejima.replication.imported_rows import (
 from dejima.storage.replacement import keep_database
 
 if TYPE_CHECKING:
-    from dejima.database.sqlite.database import SqliteDatabase
+    from dejima.backends.sqlite.database import SqliteDatabase
 
 logger = logging.getLogger(__name__)
 

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterable, Sequence
 from operator import itemgetter
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 
 RowGetter = Callable[[Row], Row]
 

@@ -7,7 +7,7 @@ from functools import partial
 from time import time
 from typing import Any
 
-from dejima.database.jobs import RunTrials
+from dejima.engine.jobs import RunTrials
 from dejima.protocol.interface import Node, ProtocolViolationError, ResultCallback
 from dejima.runtime.jobs import JobRunner
 from dejima.runtime.lanes import TIME_SLICE_SECONDS

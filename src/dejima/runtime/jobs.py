@@ -4,8 +4,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from dejima.database.jobs import Job, ListFinalTables, StagingJob, Sync, TrialJob
-from dejima.database.managed import ManagedDatabase
+from dejima.engine.jobs import Job, ListFinalTables, StagingJob, Sync, TrialJob
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.runtime.lanes import LanePool
 
 

@@ -18,7 +18,7 @@ from typing import Any
 
 from greenlet import getcurrent, greenlet
 
-from dejima.database.waiting import Result, Waiter, replace_waiter
+from dejima.engine.waiting import Result, Waiter, replace_waiter
 from dejima.runtime.sync_queue import KernelSyncQueue, ThreadSyncQueue, create_sync_queue
 
 TIME_SLICE_SECONDS = 0.01

@@ -13,8 +13,8 @@ from threading import Lock
 
 from msgspec import Struct, msgpack
 
-from dejima.database.sqlite.damage import CorruptDatabaseError
-from dejima.database.sqlite.snapshots import copy_database
+from dejima.backends.sqlite.damage import CorruptDatabaseError
+from dejima.backends.sqlite.snapshots import copy_database
 from dejima.errors import StorageError
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime import mirror_protocol as requests

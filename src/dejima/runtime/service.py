@@ -4,16 +4,16 @@ import re
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Protocol
 
-from dejima.changes import LockSet
 from dejima.config.model import Alliance, Group
-from dejima.database.comparison import TableReport
-from dejima.database.interface import Reader
-from dejima.database.timelines import TimelineHistory
+from dejima.engine.commits.timelines import TimelineHistory
+from dejima.engine.copies.comparison import TableReport
+from dejima.engine.interface import Reader
+from dejima.model.changes import LockSet
+from dejima.model.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
-from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
 if TYPE_CHECKING:
-    from dejima.database.postgresql.sessions.database import SessionDatabase
+    from dejima.backends.postgresql.sessions.database import SessionDatabase
 
 IMMEDIATE_GRANT = Outcome(Status.PENDING)
 

@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from contextlib import suppress
 
-from dejima.database import waiting
-from dejima.database.sqlite.store import BlockedWriteError
+from dejima.backends.sqlite.store import BlockedWriteError
+from dejima.engine import waiting
 from dejima.errors import StorageError
 from dejima.server.peer_storage import PeerStorage
 from dejima.storage.log import Log

@@ -84,7 +84,7 @@ async def _serve(
 
 
 def _can_load_files(load_launch: Callable[[], Launch]) -> bool:
-    from dejima.api.certificate import load_tls_context
+    from dejima.frontends.certificate import load_tls_context
 
     try:
         launch = load_launch()

@@ -11,16 +11,16 @@ import apsw
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from dejima.backends.connect import get_sqlite_path
+from dejima.backends.sqlite.connection import open_writer
+from dejima.backends.sqlite.guards import install_guards
+from dejima.backends.sqlite.schema import PROTOCOL_TABLES
 from dejima.config.launch import PeerLaunch
-from dejima.database.connect import get_sqlite_path
-from dejima.database.interface import Commit, CommitStore, SupportsPreparedTransactions
-from dejima.database.key_history_expiry import TIME_BEFORE_KEY_HISTORIES
-from dejima.database.metadata import MIGRATION_RECORDS
-from dejima.database.origin import ORIGIN_FUNCTION
-from dejima.database.sqlite.connection import open_writer
-from dejima.database.sqlite.guards import install_guards
-from dejima.database.sqlite.schema import PROTOCOL_TABLES
-from dejima.database.timelines import read_history, write_history
+from dejima.engine.commits.key_history_expiry import TIME_BEFORE_KEY_HISTORIES
+from dejima.engine.commits.metadata import MIGRATION_RECORDS
+from dejima.engine.commits.timelines import read_history, write_history
+from dejima.engine.interface import Commit, CommitStore, SupportsPreparedTransactions
+from dejima.engine.origin import ORIGIN_FUNCTION
 from dejima.errors import ConfigurationError, DejimaError, LogGapError
 from dejima.protocol.membership.installation import check_no_new_migration, get_migration_file
 from dejima.protocol.membership.plan import Files
@@ -294,7 +294,7 @@ def _create_unapplied_error(launch: PeerLaunch, cause: str) -> DejimaError:
 
 def _remove_objects(name: str, database_url: str) -> None:
     if (path := get_sqlite_path(database_url)) is None:
-        from dejima.database.postgresql.installation import uninstall_objects
+        from dejima.backends.postgresql.schema.installation import uninstall_objects
 
         return uninstall_objects(database_url)
     try:

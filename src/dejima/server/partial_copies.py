@@ -3,8 +3,8 @@
 import re
 from collections.abc import Collection, Iterable
 
+from dejima.model.transactions import Refusal, Status
 from dejima.sql.catalog import Catalog
-from dejima.transactions import Refusal, Status
 
 READ_PATTERN = re.compile(
     r"\b(select|returning|table|using)\b|\bupdate\b(?:(?!\bupdate\b).)*?\bfrom\b", re.I | re.S

@@ -11,15 +11,15 @@ from random import Random
 
 from msgspec.structs import replace
 
-from dejima.api.certificate import replace_client_key
-from dejima.api.server import ClientApis
+from dejima.backends.connect import get_dialect, get_sqlite_path
 from dejima.config.document import read_text
 from dejima.config.idempotency_secret import read_idempotency_secret
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.config.model import PeerConfig
-from dejima.database.connect import get_dialect, get_sqlite_path
-from dejima.database.managed import ManagedDatabase
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.errors import ConfigurationError, DejimaError
+from dejima.frontends.certificate import replace_client_key
+from dejima.frontends.server import ClientApis
 from dejima.protocol.membership.installation import get_migration_file, is_applied
 from dejima.protocol.membership.plan import Files, describe_records, needs_switch
 from dejima.protocol.peer import Peer
@@ -47,9 +47,9 @@ from dejima.storage.replaced_rows import append_replaced_rows, get_replaced_rows
 def import_peer_modules(launch: PeerLaunch) -> None:
     """Load what `start_peer` would import lazily, so that a promotion does not wait for it."""
     dialect = "sqlite" if get_sqlite_path(launch.database_url) else "postgresql"
-    import_module(f"dejima.database.{dialect}.database")
+    import_module(f"dejima.backends.{dialect}.database")
     if launch.sql_address:
-        import_module("dejima.api.postgres.server")
+        import_module("dejima.frontends.pgwire.server")
 
 
 def _select_job_runner(launch: PeerLaunch) -> Callable[..., JobRunner]:

@@ -11,15 +11,15 @@ from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from msgspec.structs import replace
 
+from dejima.backends.connect import get_sqlite_path, open_database
+from dejima.backends.postgresql.pinned_url import PinnedUrl
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import NO_MIRROR
-from dejima.database.connect import get_sqlite_path, open_database
-from dejima.database.interface import Database, SupportsPreparedTransactions
-from dejima.database.managed import ManagedDatabase
-from dejima.database.postgresql.pinned_url import PinnedUrl
-from dejima.database.timelines import TimelineHistory, read_history, write_history
-from dejima.database.unlogged_tables import read_unlogged_tables, update_unlogged_tables
+from dejima.engine.commits.timelines import TimelineHistory, read_history, write_history
+from dejima.engine.interface import Database, SupportsPreparedTransactions
+from dejima.engine.migrations.unlogged_tables import read_unlogged_tables, update_unlogged_tables
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.errors import ConfigurationError, DatabaseUnavailableError, LogGapError
 from dejima.protocol.records import LogHeader, Record
 from dejima.protocol.recovery import RecoveredState, recover_state
@@ -54,8 +54,8 @@ from dejima.storage.table_definitions import read_history_with_definitions, reco
 from dejima.storage.unmanaged_tables import mark_outdated_tables
 
 if TYPE_CHECKING:
-    from dejima.database.postgresql.connection import Connection
-    from dejima.database.postgresql.database import PostgresqlDatabase
+    from dejima.backends.postgresql.connection import Connection
+    from dejima.backends.postgresql.database import PostgresqlDatabase
 
 RETRY_SECONDS = 0.2
 STANDBY_TIMEOUT_SECONDS = 5.0
@@ -184,7 +184,7 @@ class PeerStorage:
 
     def _select_server(self, follower: LogFollower | None) -> None:
         """The local log must have been reconciled with the mirror."""
-        from dejima.database.postgresql.server_selection import select_server
+        from dejima.backends.postgresql.server_selection import select_server
 
         def read_last_history() -> TimelineHistory:
             records = (
@@ -252,7 +252,7 @@ class PeerStorage:
 
     def check_resolved(self, transaction_ids: set[str]) -> None:
         """Raise `DejimaError` if the open PostgreSQL database holds one of `transaction_ids` as prepared."""
-        from dejima.database.postgresql.prepared import check_resolved
+        from dejima.backends.postgresql.apply.prepared import check_resolved
 
         check_resolved(self._get_connection(), transaction_ids)
 
@@ -317,7 +317,7 @@ class PeerStorage:
             unaltered_names = {name for name, _ in old_versions.items() & versions.items()}
             self.history = record_definitions(self.history, database, old_versions, versions, unaltered_names)
             if self._database_path is None:
-                from dejima.database.postgresql.server_selection import record_server
+                from dejima.backends.postgresql.server_selection import record_server
 
                 self.history = record_server(self.history, self._get_connection())
             create_header = partial(self.create_header, recovery.clock.read_time)
@@ -377,8 +377,8 @@ class PeerStorage:
         if self._is_database_known:
             url = self.managed_database.pin_url(url)
         if self._ends_other_writers:
-            from dejima.database.postgresql.connection import Connection
-            from dejima.database.postgresql.takeover import end_other_writers
+            from dejima.backends.postgresql.connection import Connection
+            from dejima.backends.postgresql.takeover import end_other_writers
 
             with closing(Connection(url)) as connection:
                 end_other_writers(connection)
@@ -414,7 +414,7 @@ class PeerStorage:
         if self._database_path is not None:
             definitions = read_definitions(self._database_path)
             return bool(definitions) and "dejima_commits" not in dict(definitions)
-        from dejima.database.postgresql.installation import is_installed
+        from dejima.backends.postgresql.schema.installation import is_installed
 
         return not is_installed(self.database_url)
 

@@ -6,12 +6,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from dejima.model.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.replication.confirmations import confirm_outcome
 from dejima.replication.primary import Primary
 from dejima.runtime.service import create_not_primary_refusal
 from dejima.server.service import RunningPeer
-from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
 
 class PrimaryService(RunningPeer):

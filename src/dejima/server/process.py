@@ -56,7 +56,7 @@ class NodeProcess:
         self._report_timer: asyncio.TimerHandle | None = None
         credentials_launch = launch
         if inherited_files is not None:
-            from dejima.api.certificate import copy_client_key
+            from dejima.frontends.certificate import copy_client_key
 
             credentials_launch = inherited_files.copy_credentials()
             self.client_key_copy = copy_client_key(credentials_launch).client_certificate_file

@@ -11,11 +11,11 @@ from random import SystemRandom
 
 from msgspec import msgpack
 
-from dejima.api.certificate import copy_client_key, load_tls_context, replace_client_key
-from dejima.api.standby import start_standby_api
+from dejima.backends.connect import get_sqlite_path
 from dejima.config.launch import Launch, PeerLaunch
-from dejima.database.connect import get_sqlite_path
-from dejima.protocol.witness_messages import ReplicaConfiguration, ReplicaReply
+from dejima.frontends.certificate import copy_client_key, load_tls_context, replace_client_key
+from dejima.frontends.standby import start_standby_api
+from dejima.protocol.consensus.witness_messages import ReplicaConfiguration, ReplicaReply
 from dejima.replication.configuration_digests import ConfigurationDigests
 from dejima.replication.direct_changes import DirectChangeCopier
 from dejima.replication.election import Election

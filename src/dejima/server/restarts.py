@@ -30,7 +30,7 @@ class LoadedFiles(Struct):
 
     def copy_credentials(self) -> PeerLaunch:
         """Return `launch` with the paths of in-memory copies of `credentials`."""
-        from dejima.api.certificate import create_memory_file
+        from dejima.frontends.certificate import create_memory_file
 
         paths: dict[str, Any] = {name: create_memory_file(each) for name, each in self.credentials.items()}
         return replace(self.launch, **paths)

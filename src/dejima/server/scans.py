@@ -6,11 +6,10 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, cast
 
+from dejima.backends.connect import get_dialect
 from dejima.config.model import Alliance, PeerConfig, Share, SharedTable
-from dejima.database.connect import get_dialect
-from dejima.database.managed import ManagedDatabase
-from dejima.database.read_snapshots import ConstraintQueries, ReadSnapshot, ViewQueries
-from dejima.database.scans import (
+from dejima.engine.copies.read_snapshots import ConstraintQueries, ReadSnapshot, ViewQueries
+from dejima.engine.copies.scans import (
     InlineScan,
     MigrationVerdict,
     MigrationView,
@@ -19,6 +18,7 @@ from dejima.database.scans import (
     ScanError,
     Snapshot,
 )
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.runtime.jobs import JobRunner
 from dejima.server.verification.scanner import Scanner
 from dejima.sql.catalog import Catalog
@@ -43,7 +43,7 @@ def _run_on_snapshot(
 
 
 if TYPE_CHECKING:
-    from dejima.database.postgresql.database import PostgresqlDatabase
+    from dejima.backends.postgresql.database import PostgresqlDatabase
 
 SESSION_GRACE_SECONDS = 1.0
 
@@ -100,7 +100,7 @@ class ChildScanRunner:
     def start_migration_check(
         self, alliance: Alliance, config: PeerConfig, views: list[MigrationView]
     ) -> Scan[MigrationVerdict]:
-        from dejima.database.migration import check_migration
+        from dejima.engine.migrations.check import check_migration
 
         url = self._database.pin_url(self._database_url)
         scan = self._start_job(partial(check_migration, url, alliance, config, views))

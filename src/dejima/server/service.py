@@ -9,15 +9,16 @@ from typing import TYPE_CHECKING, TypeVar, TypeVarTuple, cast
 
 from msgspec.structs import replace
 
-from dejima.changes import LockSet
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.config.model import Group
-from dejima.database.comparison import TableReport
-from dejima.database.engine import Engine
-from dejima.database.interface import Reader
-from dejima.database.managed import ManagedDatabase
-from dejima.database.migration_steps import CONFLICT_CAUSE
-from dejima.database.timelines import TimelineHistory
+from dejima.engine.commits.timelines import TimelineHistory
+from dejima.engine.copies.comparison import TableReport
+from dejima.engine.engine import Engine
+from dejima.engine.interface import Reader
+from dejima.engine.migrations.steps import CONFLICT_CAUSE
+from dejima.engine.reconfigurable_database import ManagedDatabase
+from dejima.model.changes import LockSet
+from dejima.model.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.protocol.membership.installation import STALE_READ_CAUSE, InstallationRequest
 from dejima.protocol.membership.plan import Files
@@ -26,11 +27,10 @@ from dejima.protocol.peer import Peer
 from dejima.runtime.driver import Driver
 from dejima.server.partial_copies import compile_name_pattern, find_partial_read_refusal
 from dejima.server.verification.verifier import Verifier
-from dejima.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 
 if TYPE_CHECKING:
-    from dejima.database.postgresql.database import PostgresqlDatabase
-    from dejima.database.postgresql.sessions.database import SessionDatabase
+    from dejima.backends.postgresql.database import PostgresqlDatabase
+    from dejima.backends.postgresql.sessions.database import SessionDatabase
 
 DATABASE_CHECK_SECONDS = 1.0
 PROBE_INTERVAL_SECONDS = 1.0

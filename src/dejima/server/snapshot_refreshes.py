@@ -6,9 +6,9 @@ import time
 from contextlib import closing, suppress
 from pathlib import Path
 
+from dejima.backends.sqlite.direct_changes import SchemaVersion, read_schema_version
 from dejima.config.launch import PeerLaunch
-from dejima.database.managed import ManagedDatabase
-from dejima.database.sqlite.direct_changes import SchemaVersion, read_schema_version
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.errors import DejimaError, StorageError
 from dejima.runtime.mirror_client import RemoteMirror
 from dejima.runtime.mirror_protocol import BeginSnapshotUpload

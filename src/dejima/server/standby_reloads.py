@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from dejima.config.launch import Launch, PeerLaunch
-from dejima.database.rule_check import check_rules
+from dejima.engine.rule_check import check_rules
 from dejima.server.peer import get_current_launch
 from dejima.server.process import NodeProcess
 from dejima.server.reloads import Activation

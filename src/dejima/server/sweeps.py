@@ -7,8 +7,8 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from dejima.backends.connect import get_sqlite_path
 from dejima.config.launch import PeerLaunch
-from dejima.database.connect import get_sqlite_path
 from dejima.runtime.driver import Driver
 from dejima.storage.replaced_rows import get_replaced_rows_path
 from dejima.storage.replacement import list_database_files, list_replaced_databases

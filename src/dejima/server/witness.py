@@ -7,7 +7,7 @@ from contextlib import closing
 from random import SystemRandom
 
 from dejima.config.launch import WitnessLaunch
-from dejima.protocol.decision.witness import Witness
+from dejima.protocol.consensus.witness import Witness
 from dejima.runtime.writer import LogWriter
 from dejima.server.node import start_driver
 from dejima.server.process import READY_CHECK_SECONDS, NodeProcess

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import msgspec
 
-from dejima.database.sqlite.snapshots import copy_database, open_snapshot
-from dejima.database.timelines import read_history
+from dejima.backends.sqlite.snapshots import copy_database, open_snapshot
+from dejima.engine.commits.timelines import read_history
 from dejima.errors import FormatVersionError, StorageError
 from dejima.storage.files import create_directory, replace_file
 from dejima.storage.replacement import replace_database

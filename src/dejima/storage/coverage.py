@@ -3,8 +3,8 @@
 from collections.abc import Iterable
 from enum import IntEnum
 
-from dejima.database.interface import CommitStore
-from dejima.database.timelines import TimelineHistory, read_history
+from dejima.engine.commits.timelines import TimelineHistory, read_history
+from dejima.engine.interface import CommitStore
 from dejima.protocol.recovery import recover_state
 from dejima.storage.interface import LogCopy
 from dejima.storage.merged_log import MergedLog

@@ -14,8 +14,8 @@ from dejima.errors import StorageError
 from dejima.storage.archive import SegmentArchive, decode_archived_segment
 from dejima.storage.files import create_directory, lock_directory, open_descriptor, sync_path, write_fully
 from dejima.storage.interface import Expiry, LogFrame, LogSummary
+from dejima.storage.preallocated_segments import SparePool
 from dejima.storage.segments import CorruptLogError, SegmentEncoder, decode_segment
-from dejima.storage.spares import SparePool
 
 MIN_SEGMENT_BYTES = 256 << 10
 MAX_SEGMENT_BYTES = 4 << 20

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Iterable
 
-from dejima.database.interface import CommitStore
+from dejima.engine.interface import CommitStore
 from dejima.protocol.records import Record
 from dejima.protocol.recovery import RecoveredState
 from dejima.storage.interface import LogCopy

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
 
-from dejima.database.timelines import TimelineHistory
+from dejima.engine.commits.timelines import TimelineHistory
 from dejima.protocol.records import LogHeader, PeerCheckpoint, Record
 from dejima.protocol.recovery import recover_state
 from dejima.storage.interface import ReadableLog

@@ -12,8 +12,8 @@ from pathlib import Path
 import apsw
 from msgspec import json
 
-from dejima.database.sqlite.snapshots import copy_database, open_snapshot
-from dejima.database.timelines import TimelineHistory
+from dejima.backends.sqlite.snapshots import copy_database, open_snapshot
+from dejima.engine.commits.timelines import TimelineHistory
 from dejima.errors import StorageError
 from dejima.protocol.recovery import recover_state
 from dejima.storage.directory import LogDirectory
@@ -142,7 +142,7 @@ class DirectoryMirror(LogDirectory):
         """Replay in a child process: a thread would hold the interpreter lock against the write path."""
         arguments = [str(self.snapshot_path), json.encode(expiry).decode(), *map(str, paths)]
         with subprocess.Popen(
-            [sys.executable, "-P", "-m", "dejima.storage.fold", *arguments],
+            [sys.executable, "-P", "-m", "dejima.storage.snapshot_compaction", *arguments],
             stdin=subprocess.PIPE,
             stderr=subprocess.PIPE,
             text=True,

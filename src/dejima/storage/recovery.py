@@ -8,10 +8,10 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from dejima.database.interface import CommitStore
-from dejima.database.sqlite.damage import CorruptDatabaseError
-from dejima.database.sqlite.snapshots import open_snapshot
-from dejima.database.timelines import TimelineHistory
+from dejima.backends.sqlite.damage import CorruptDatabaseError
+from dejima.backends.sqlite.snapshots import open_snapshot
+from dejima.engine.commits.timelines import TimelineHistory
+from dejima.engine.interface import CommitStore
 from dejima.errors import LogGapError
 from dejima.protocol.recovery import RecoveredState, recover_state
 from dejima.storage.follower import LogFollower

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from msgspec import json
 
-from dejima.database.interface import Operations
+from dejima.engine.interface import Operations
 from dejima.sql.catalog import Catalog
 from dejima.storage.files import sync_path
 

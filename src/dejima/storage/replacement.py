@@ -5,7 +5,7 @@ from glob import escape
 from itertools import count
 from pathlib import Path
 
-from dejima.database.sqlite.snapshots import overwrite_database
+from dejima.backends.sqlite.snapshots import overwrite_database
 from dejima.storage.files import create_directory, replace_file, sync_path
 from dejima.storage.mirror import SQLITE_SIDECAR_SUFFIXES, read_definitions
 

@@ -5,9 +5,9 @@ from hashlib import blake2b
 
 from msgspec import msgpack
 
-from dejima.database.chunks import iterate_operations
-from dejima.database.interface import Commit, CommitStore, apply_in_order
-from dejima.database.timelines import TimelineHistory, read_history, write_history
+from dejima.engine.chunks.encoding import iterate_operations
+from dejima.engine.commits.timelines import TimelineHistory, read_history, write_history
+from dejima.engine.interface import Commit, CommitStore, apply_in_order
 from dejima.errors import LogGapError
 from dejima.protocol.records import LogHeader, Record
 from dejima.protocol.recovery import RecoveredState

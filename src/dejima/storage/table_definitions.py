@@ -7,16 +7,16 @@ from typing import TYPE_CHECKING, Protocol, cast
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from dejima.database.interface import CommitStore
-from dejima.database.managed import ManagedDatabase
-from dejima.database.postgresql.definitions import Definitions
-from dejima.database.timelines import TimelineHistory, read_history
+from dejima.backends.postgresql.catalog.definitions import Definitions
+from dejima.engine.commits.timelines import TimelineHistory, read_history
+from dejima.engine.interface import CommitStore
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.sql.catalog import Table
 from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tokens import split_words
 
 if TYPE_CHECKING:
-    from dejima.database.postgresql.database import PostgresqlDatabase
+    from dejima.backends.postgresql.database import PostgresqlDatabase
 
 MAX_DROPPED_VIEW_COUNT = 1024
 """Later histories keep their names, because a replay may skip a header that no commit follows."""
@@ -69,7 +69,7 @@ def _collect_postgresql_definitions(
     unaltered_names: Collection[str],
     version: int,
 ) -> Definitions:
-    from dejima.database.postgresql.replaced_columns import read_replacements, select_replacements
+    from dejima.backends.postgresql.schema.replaced_columns import read_replacements, select_replacements
 
     new = {**adapter.schema.select_logged_definitions(names), **select_replacements(old, names)}
     if tables := [table for name, table in adapter.schema.tables.items() if name in unaltered_names]:

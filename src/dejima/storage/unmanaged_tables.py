@@ -6,12 +6,12 @@ from pathlib import Path
 
 import apsw
 
+from dejima.backends.sqlite.connection import open_connection
+from dejima.backends.sqlite.direct_changes import list_unmanaged_tables
+from dejima.backends.sqlite.guards import drop_guards, list_guarded_tables
+from dejima.backends.sqlite.indexes import run_migration
+from dejima.backends.sqlite.schema import list_table_names
 from dejima.config.model import PeerConfig
-from dejima.database.sqlite.connection import open_connection
-from dejima.database.sqlite.direct_changes import list_unmanaged_tables
-from dejima.database.sqlite.guards import drop_guards, list_guarded_tables
-from dejima.database.sqlite.indexes import run_migration
-from dejima.database.sqlite.schema import list_table_names
 from dejima.errors import DejimaError
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import fold_name

@@ -13,8 +13,8 @@ from dejima.config.alliance import ALLIANCE_FILE_NAME, load_alliance
 from dejima.config.document import suggest_name
 from dejima.config.model import Alliance, PeerConfig, Share
 from dejima.config.peer import list_local_peers, load_peer
-from dejima.database.engine import Engine
-from dejima.database.shares import SharedView, get_sql_name
+from dejima.engine.engine import Engine
+from dejima.engine.shares import SharedView, get_sql_name
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.proofs.obligations import list_obligations
 from dejima.proofs.plans.advice import IndexAdvisor
@@ -102,7 +102,7 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
     result, unmanaged_warnings = _PeerResult(), list[str]()
     try:
         if peer.database and peer.database.startswith(("postgresql://", "postgres://")):
-            from dejima.database.postgresql.prerequisites import (
+            from dejima.backends.postgresql.catalog.prerequisites import (
                 list_prerequisite_errors,
                 list_unmanaged_table_warnings,
             )

@@ -10,9 +10,9 @@ from typing import Any
 import apsw
 import msgspec
 
-from dejima.api.http.bodies import encode_value
 from dejima.config.model import Alliance
 from dejima.errors import DejimaError
+from dejima.frontends.http.bodies import encode_value
 from dejima.tools.member_rows import Scan
 
 _SCHEMA_SQL = "CREATE TABLE shared_row (member, group_name, table_name, key, row)"

@@ -39,8 +39,8 @@ def list_edits(
 
 def check_edits(directory: Path, edits: dict[str, Edit], running_nodes: Container[str]) -> None:
     """Raise `ClusterError` if a replica would refuse its rules. A running one checks a migration itself."""
-    from dejima.database.migration import check_migration
-    from dejima.database.rule_check import check_rules
+    from dejima.engine.migrations.check import check_migration
+    from dejima.engine.rule_check import check_rules
 
     for name, (previous, launch) in sorted(edits.items()):
         arguments, cause = (launch.database_url, launch.alliance, launch.peer), ""

@@ -8,18 +8,19 @@ from textwrap import indent
 
 from msgspec import structs
 
-from dejima.changes import EXCLUSIVE, READ, WRITE, RowChange
+from dejima.backends.connect import get_sqlite_path
 from dejima.config.alliance import load_alliance
 from dejima.config.document import suggest_name
 from dejima.config.peer import load_peer
-from dejima.database.amendments.versions import EARLY_ROUND, decode_version
-from dejima.database.connect import get_sqlite_path
-from dejima.database.engine import Engine
-from dejima.database.interface import Refused, Step, TrialRequest
-from dejima.database.putbacks import convert_view_writes
-from dejima.database.refusals import StepError
-from dejima.database.shares import SharedView
+from dejima.engine.amendments.versions import EARLY_ROUND, decode_version
+from dejima.engine.engine import Engine
+from dejima.engine.interface import Refused, Step, TrialRequest
+from dejima.engine.refusals import StepError
+from dejima.engine.shares import SharedView
+from dejima.engine.steps.putbacks import convert_view_writes
 from dejima.errors import DejimaError
+from dejima.model.changes import EXCLUSIVE, READ, WRITE, RowChange
+from dejima.model.transactions import Statement
 from dejima.rules.locks.constraints import Access, Constant, Lookup, Parameter
 from dejima.rules.locks.statements import StatementPlan, format_key_parameter
 from dejima.rules.putbacks.compile import ROW_NAMES
@@ -28,7 +29,6 @@ from dejima.tools.deployment import Deployment
 from dejima.tools.manifest import RunDirectory, read_manifest
 from dejima.tools.replicas import find_latest_replica, list_database_urls
 from dejima.tools.scratch import create_scratch_space
-from dejima.transactions import Statement
 
 _MAX_UNNEEDED_COPY_BYTES = 1 << 20
 _MODE_NAMES = {READ: "read", WRITE: "write", EXCLUSIVE: "exclusive"}

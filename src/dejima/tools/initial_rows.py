@@ -7,10 +7,10 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from dejima.changes import Row
 from dejima.config.model import SharedTable
-from dejima.database.comparison import TableComparison
-from dejima.database.ranges import KeyRanges, RangeSummary, summarize_rows
+from dejima.engine.copies.comparison import TableComparison
+from dejima.engine.copies.range_digests import KeyRanges, RangeSummary, summarize_rows
+from dejima.model.changes import Row
 
 EXPORT_CHUNK_ROW_COUNT = 10_000
 

@@ -9,7 +9,7 @@ from msgspec import msgpack
 
 from dejima.config.launch import PeerLaunch
 from dejima.errors import DejimaError
-from dejima.protocol.witness_messages import ReplicaConfiguration, ReplicaReply
+from dejima.protocol.consensus.witness_messages import ReplicaConfiguration, ReplicaReply
 from dejima.replication.epochs import read_primary_epoch
 from dejima.replication.register import ConfigurationRegister
 from dejima.runtime.framing import Origin

@@ -23,8 +23,8 @@ _NODE_MODULE = "dejima.server"
 _SHARED_MODULES = (
     "dejima.server.main",
     "dejima.server.peer",
-    "dejima.api.postgres.server",
-    "dejima.database.sqlite.database",
+    "dejima.frontends.pgwire.server",
+    "dejima.backends.sqlite.database",
 )
 """Importing them must not start a thread or generate a random value."""
 _PR_SET_CHILD_SUBREAPER = 36

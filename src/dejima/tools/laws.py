@@ -8,7 +8,7 @@ from functools import partial
 from msgspec import Struct
 
 from dejima.config.model import PeerConfig, Share
-from dejima.database.shares import get_sql_name
+from dejima.engine.shares import get_sql_name
 from dejima.proofs.obligations import Obligation
 from dejima.proofs.solver import SolverResult, solve_obligation
 from dejima.proofs.templates import build_templates

@@ -7,12 +7,12 @@ from pathlib import Path
 
 from msgspec import structs
 
-from dejima.changes import Row
+from dejima.backends.connect import get_sqlite_path
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import MANAGED_POSTGRESQL, load_peer
-from dejima.database.connect import get_sqlite_path
-from dejima.database.engine import Engine
-from dejima.database.read_snapshots import ReadSnapshot
+from dejima.engine.copies.read_snapshots import ReadSnapshot
+from dejima.engine.engine import Engine
+from dejima.model.changes import Row
 from dejima.tools.endpoints import find_latest_launch
 from dejima.tools.manifest import ClusterError
 from dejima.tools.scratch import create_scratch_space

@@ -7,21 +7,21 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from dejima.changes import Row
+from dejima.backends.connect import MEMORY_URL, get_dialect, open_database
+from dejima.backends.sqlite.schema import DEFINITIONS_SQL
 from dejima.client import Client, ClientError
 from dejima.config.model import Alliance, Group, PeerConfig, SharedTable
 from dejima.config.peer import MANAGED_POSTGRESQL, SQLITE_PREFIX, load_peer
-from dejima.database.comparison import TableReport, compare_scans
-from dejima.database.connect import MEMORY_URL, get_dialect, open_database
-from dejima.database.interface import Database
-from dejima.database.read_snapshots import ReadSnapshot
-from dejima.database.sqlite.schema import DEFINITIONS_SQL
+from dejima.engine.copies.comparison import TableReport, compare_scans
+from dejima.engine.copies.read_snapshots import ReadSnapshot
+from dejima.engine.interface import Database
+from dejima.model.changes import Row
+from dejima.model.values import InvalidValueError, RowCanonicalizer
 from dejima.rules.rows import build_getter
 from dejima.sql.text import quote_names
 from dejima.tools.cluster import get_postgresql_directory, stop_unused_postgresql
 from dejima.tools.manifest import ClusterError, Manifest, read_manifest
 from dejima.tools.replicas import find_latest_replica, is_peer_stopped, list_database_urls
-from dejima.values import InvalidValueError, RowCanonicalizer
 
 PAGE_ROW_COUNT = 20_000
 REQUEST_TIMEOUT_SECONDS = 60.0
@@ -106,7 +106,7 @@ def _open_source(
         url = postgresql.create_database(get_postgresql_directory(entry), name)
     if url.startswith(SQLITE_PREFIX):
         return resources.enter_context(closing(_open_sqlite_snapshot(alliance, peer, url)))
-    from dejima.database.postgresql.installation import is_installed
+    from dejima.backends.postgresql.schema.installation import is_installed
 
     if not is_installed(url):
         raise ClusterError(f"the database of {name} lacks the peer's tables: it is uninstalled or lost")

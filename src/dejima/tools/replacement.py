@@ -11,17 +11,17 @@ from typing import Any
 
 import msgspec
 
-from dejima.api.http.bodies import decode_container, encode_value
-from dejima.changes import Row
-from dejima.database.engine import Engine
-from dejima.database.interface import Accepted, Commit, Operations, Reader, Step
-from dejima.database.scans import TableKey
+from dejima.engine.copies.scans import TableKey
+from dejima.engine.engine import Engine
+from dejima.engine.interface import Accepted, Commit, Operations, Reader, Step
+from dejima.frontends.http.bodies import decode_container, encode_value
+from dejima.model.changes import Row
+from dejima.model.transactions import Statement
 from dejima.protocol.membership.copy_receiver import describe_lost_row, describe_refusal
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 from dejima.sql.catalog import Catalog
 from dejima.sql.text import quote_name, quote_table
 from dejima.tools.differences import CopyStore, Difference, RowEffect
-from dejima.transactions import Statement
 
 
 def add_effects(

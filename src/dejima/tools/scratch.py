@@ -9,13 +9,13 @@ from typing import cast
 import apsw
 from msgspec import Struct, structs
 
+from dejima.backends.connect import MEMORY_URL, get_sqlite_path, open_database
+from dejima.backends.sqlite.connection import open_writer
+from dejima.backends.sqlite.installation import create_schema
+from dejima.backends.sqlite.schema import DEFINITIONS_SQL
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import MANAGED_POSTGRESQL, SQLITE_PREFIX
-from dejima.database.connect import MEMORY_URL, get_sqlite_path, open_database
-from dejima.database.engine import Engine
-from dejima.database.sqlite.connection import open_writer
-from dejima.database.sqlite.installation import create_schema
-from dejima.database.sqlite.schema import DEFINITIONS_SQL
+from dejima.engine.engine import Engine
 from dejima.errors import ConfigurationError
 from dejima.sql.text import quote_table
 from dejima.sql.tokens import is_blank, split_tokens

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 from dejima.config.document import suggest_name
 from dejima.config.model import Alliance, PeerConfig
-from dejima.database.origin import ORIGIN_FUNCTION
-from dejima.database.shares import SharedView
+from dejima.engine.origin import ORIGIN_FUNCTION
+from dejima.engine.shares import SharedView
 from dejima.errors import ConfigurationError
 from dejima.rules.putbacks.triggers import find_overwritten_columns
 from dejima.sql.catalog import Catalog

@@ -9,9 +9,9 @@ from typing import Any, NamedTuple
 import httpx
 import msgspec
 
-from dejima.api.findings import list_notices, list_problems
 from dejima.client.errors import ClientError
 from dejima.client.operations import check_response, create_http_options
+from dejima.frontends.findings import list_notices, list_problems
 from dejima.protocol.interface import PeerStatus
 from dejima.tools.manifest import Manifest, StructT
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from dejima.config.model import Group
-from dejima.database.comparison import TableReport
+from dejima.engine.copies.comparison import TableReport
 from dejima.protocol.interface import PeerStatus
 from dejima.server.verification.responder import MAX_SESSION_COUNT, SILENCE_TIMEOUT_SECONDS
 from dejima.tools.alliance_cache import load_cached_alliance

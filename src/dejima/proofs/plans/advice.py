@@ -3,10 +3,10 @@
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, cast
 
-from dejima.database.deltas import KeyFinder
-from dejima.database.engine import Engine
-from dejima.database.shares import SharedView
-from dejima.database.sqlite.database import SqliteDatabase
+from dejima.backends.sqlite.database import SqliteDatabase
+from dejima.engine.engine import Engine
+from dejima.engine.shares import SharedView
+from dejima.engine.views.deltas import KeyFinder
 from dejima.proofs.obligations import restrict_catalog
 from dejima.proofs.plans.interface import Candidate, Plan, Planner
 from dejima.proofs.plans.sqlite import SqlitePlanner
@@ -14,7 +14,7 @@ from dejima.sql.parsing import parse_statement
 from dejima.sql.tree import exp
 
 if TYPE_CHECKING:
-    from dejima.database.postgresql.database import PostgresqlDatabase
+    from dejima.backends.postgresql.database import PostgresqlDatabase
 
 MAX_INDEX_WIDTH = 2
 """A write locks every prefix of every index, so a wide index costs more than it saves."""

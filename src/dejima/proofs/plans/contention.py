@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator
 
-from dejima.database.execution import SqlExecutor
-from dejima.database.shares import SharedView
+from dejima.engine.shares import SharedView
+from dejima.engine.steps.execution import SqlExecutor
 from dejima.rules.locks.claims import list_skipping_clauses
 from dejima.rules.locks.constraints import Access, Constant
 from dejima.rules.locks.reads import ReadPlan

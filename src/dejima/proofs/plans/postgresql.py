@@ -4,8 +4,8 @@ import re
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from dejima.database.postgresql.connection import Connection
-from dejima.database.postgresql.statements import build_query
+from dejima.backends.postgresql.connection import Connection
+from dejima.backends.postgresql.statements import build_query
 from dejima.proofs.plans.interface import Candidate, Plan, name_candidates
 
 _DISABLED_METHODS = ("seqscan", "bitmapscan", "hashjoin", "mergejoin", "material")

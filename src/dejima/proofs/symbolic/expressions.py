@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 
-from dejima.database.origin import ORIGIN_FUNCTION
+from dejima.engine.origin import ORIGIN_FUNCTION
 from dejima.proofs.symbolic.logic import FALSE, Term, build_exists, conjoin, disjoin, equate, negate
 from dejima.proofs.symbolic.relations import Multiplicity, Relation, Values
 from dejima.proofs.symbolic.scopes import Scope

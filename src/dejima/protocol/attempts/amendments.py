@@ -1,4 +1,4 @@
-"""Grants the rounds of amendments (see `dejima.database.amendments`).
+"""Grants the rounds of amendments (see `dejima.engine.amendments`).
 
 A member that would amend a step refuses it with `AMENDMENT_PENDING`. At quiescence the coordinator grants the
 step's next round to one such member, so the amendments of a step have one order whatever the schedule.
@@ -6,7 +6,7 @@ step's next round to one such member, so the amendments of a step have one order
 
 from collections.abc import Mapping
 
-from dejima.database.amendments.versions import AMENDMENT_PENDING, EARLY_ROUND, MAX_ROUND_COUNT
+from dejima.engine.amendments.versions import AMENDMENT_PENDING, EARLY_ROUND, MAX_ROUND_COUNT
 from dejima.protocol.messages import RoundGrant, Vote
 from dejima.protocol.outbox import Outbox
 

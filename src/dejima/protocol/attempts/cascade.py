@@ -8,7 +8,12 @@ from collections import Counter
 from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple
 
-from dejima.changes import (
+from dejima.engine.amendments.versions import EARLY_ROUND, has_amendment
+from dejima.engine.chunks.encoding import expand_changes, get_chunks
+from dejima.engine.chunks.memory import MemoryBudget
+from dejima.engine.interface import Accepted, Step, StepResult
+from dejima.engine.refusals import StepError
+from dejima.model.changes import (
     Row,
     RowChange,
     SideEffects,
@@ -16,11 +21,6 @@ from dejima.changes import (
     list_key_updates,
     merge_side_effects,
 )
-from dejima.database.amendments.versions import EARLY_ROUND, has_amendment
-from dejima.database.chunks import expand_changes, get_chunks
-from dejima.database.interface import Accepted, Step, StepResult
-from dejima.database.memory import MemoryBudget
-from dejima.database.refusals import StepError
 from dejima.protocol.messages import Delta, RoundGrant
 
 StepChanges = dict[int, list[RowChange]]

@@ -4,24 +4,24 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from dejima.changes import LockSet
-from dejima.database.amendments.versions import AMENDMENT_PENDING
-from dejima.database.interface import Accepted, Refused, Step, Trial, TrialRequest
-from dejima.database.jobs import CaptureStep, Job, ListFinalTables, RunLargeStep
-from dejima.database.key_updates import has_split_key_update
-from dejima.database.large_steps import BUCKET_COUNT, ConflictDetector, TrialMerger, unpack_step
-from dejima.database.reuse_markers import is_reuse_marker
-from dejima.protocol.apply.history import CommitHistory
+from dejima.engine.amendments.versions import AMENDMENT_PENDING
+from dejima.engine.chunks.large_steps import BUCKET_COUNT, ConflictDetector, TrialMerger, unpack_step
+from dejima.engine.interface import Accepted, Refused, Step, Trial, TrialRequest
+from dejima.engine.jobs import CaptureStep, Job, ListFinalTables, RunLargeStep
+from dejima.engine.keys.key_updates import has_split_key_update
+from dejima.engine.keys.reuse_markers import is_reuse_marker
+from dejima.model.changes import LockSet
+from dejima.model.spans import pack_locks
+from dejima.model.transactions import StatementResult
 from dejima.protocol.attempts.lookahead import Lookahead
 from dejima.protocol.attempts.transfer import DeltaTransfer
 from dejima.protocol.job_queue import JobQueue
-from dejima.protocol.locks import LockOwner, LockTable
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import Tracker
 from dejima.protocol.messages import Header
+from dejima.protocol.sequencer.history import CommitHistory
+from dejima.protocol.sequencer.locks import LockOwner, LockTable
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
-from dejima.spans import pack_locks
-from dejima.transactions import StatementResult
 
 _MAX_KEY_COUNT_PER_TICK = 200_000
 _MIN_LOOKAHEAD_INDEX = 3

@@ -7,11 +7,11 @@ follows the putbacks of the changes that returned to earlier steps, and is repla
 
 from dataclasses import dataclass
 
-from dejima.changes import LockSet, merge_locks
-from dejima.database.interface import Accepted
+from dejima.engine.interface import Accepted
+from dejima.model.changes import LockSet, merge_locks
+from dejima.model.spans import have_conflict
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.spans import have_conflict
 
 
 @dataclass(slots=True)

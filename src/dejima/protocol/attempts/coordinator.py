@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 
-from dejima.database.interface import Trial
-from dejima.protocol.apply.ordering import TimestampOrder
+from dejima.engine.interface import Trial
+from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.amendments import RoundGrants
 from dejima.protocol.attempts.coordinator_state import (
     AbortReason,
@@ -28,16 +28,17 @@ from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.release_order import ReleaseOrder
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
-from dejima.protocol.decision.consensus import Consensus
-from dejima.protocol.decision.delivery import Delivery
-from dejima.protocol.decision.fencing import Fencing
-from dejima.protocol.decision.watches import WatchQuorum
-from dejima.protocol.decision.witness_view import WitnessView
+from dejima.protocol.consensus.consensus import Consensus
+from dejima.protocol.consensus.delivery import Delivery
+from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.consensus.watches import WatchQuorum
+from dejima.protocol.consensus.witness_messages import CommitRecord, PeerRevisions, Watch, WatchReply
+from dejima.protocol.consensus.witness_view import WitnessView
+from dejima.protocol.contention.hot_keys import HotKeys
 from dejima.protocol.identifiers import BOOT_SHIFT, PRIVATE_BIT, AttemptId
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.labels import GroupsByLabel, get_group_name
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import (
@@ -67,10 +68,9 @@ from dejima.protocol.refusals import (
     create_unreachable_refusal,
     create_witness_refusal,
 )
-from dejima.protocol.transactions.hot_keys import HotKeys
+from dejima.protocol.sequencer.locks import LockTable
+from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.protocol.witness_messages import CommitRecord, PeerRevisions, Watch, WatchReply
-from dejima.transactions import Refusal
 
 _MAX_HINT_REPETITIONS = 3
 _MAX_UNORDERED_ABORT_COUNT = 4

@@ -6,15 +6,15 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from dejima.database.amendments.versions import AMENDMENT_PENDING
-from dejima.database.interface import Trial
+from dejima.engine.amendments.versions import AMENDMENT_PENDING
+from dejima.engine.interface import Trial
+from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.participant_state import ParticipantState
-from dejima.protocol.decision.watches import WatchQuorum
+from dejima.protocol.consensus.watches import WatchQuorum
+from dejima.protocol.consensus.witness_messages import PeerRevisions
 from dejima.protocol.interface import InvalidStateError, check_invariants
 from dejima.protocol.membership.labels import GroupsByLabel
 from dejima.protocol.messages import Hint, Vote, VoteType
-from dejima.protocol.witness_messages import PeerRevisions
-from dejima.transactions import Refusal
 
 
 class Conflict(Struct):

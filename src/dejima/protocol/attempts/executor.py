@@ -4,9 +4,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
 
-from dejima.database.interface import Accepted
-from dejima.database.refusals import TRANSACTION_TOO_LARGE, build_row_limit_error
-from dejima.protocol.apply.history import CommitHistory
+from dejima.engine.interface import Accepted
+from dejima.engine.refusals import TRANSACTION_TOO_LARGE, build_row_limit_error
+from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.attempts.large_trials import LargeTrials
@@ -18,8 +18,8 @@ from dejima.protocol.attempts.steps import StepBuilder, Steps, may_become_large
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.trials import AttemptTrials, TrialRun
 from dejima.protocol.clock import Clock
-from dejima.protocol.decision.consensus import Consensus
-from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.consensus.consensus import Consensus
+from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
@@ -29,8 +29,8 @@ from dejima.protocol.refusals import (
     create_unreachable_refusal,
     create_witness_refusal,
 )
+from dejima.protocol.sequencer.history import CommitHistory
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
-from dejima.transactions import Refusal
 
 
 @dataclass(eq=False)

@@ -10,7 +10,7 @@ from random import Random
 
 from msgspec import structs
 
-from dejima.changes import RowChange, list_key_shift_changes, list_key_updates
+from dejima.model.changes import RowChange, list_key_shift_changes, list_key_updates
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Hint

@@ -3,22 +3,22 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from dejima.changes import LockSet
-from dejima.database.amendments.versions import AMENDMENT_PENDING, check_delta_sizes
-from dejima.database.chunks import get_chunks
-from dejima.database.interface import Refused, Step, Trial
-from dejima.database.jobs import CaptureStep, LockEstimator, RunLargeStep
-from dejima.database.key_updates import UNSUPPORTED_KEY_UPDATE
-from dejima.database.refusals import StepError
+from dejima.engine.amendments.versions import AMENDMENT_PENDING, check_delta_sizes
+from dejima.engine.chunks.encoding import get_chunks
+from dejima.engine.interface import Refused, Step, Trial
+from dejima.engine.jobs import CaptureStep, LockEstimator, RunLargeStep
+from dejima.engine.keys.key_updates import UNSUPPORTED_KEY_UPDATE
+from dejima.engine.refusals import StepError
+from dejima.model.changes import LockSet
+from dejima.model.transactions import StatementResult
 from dejima.protocol.attempts.chunk_trials import ChunkTrials
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.pipeline import list_unapplied
 from dejima.protocol.attempts.speculation import Speculator
-from dejima.protocol.locks import PEER_LOCK
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.sequencer.locks import PEER_LOCK
 from dejima.protocol.trial_runner import Evaluation, Wait
-from dejima.transactions import StatementResult
 
 _MAX_TABLE_KEY_COUNT = 64
 """An indivisible step with more lock keys in one table locks the table."""

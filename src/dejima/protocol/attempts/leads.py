@@ -3,12 +3,12 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from dejima.protocol.apply.ordering import TimestampOrder
 from dejima.protocol.attempts.coordinator_state import CoordinatorState
 from dejima.protocol.clock import Clock
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.messages import Floor, Vote
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.sequencer.ordering import TimestampOrder
 
 _MIN_LEAD_MICROSECONDS = 25_000
 _MAX_STRAGGLER_RATIO = 0.2

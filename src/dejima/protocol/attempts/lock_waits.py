@@ -2,24 +2,24 @@
 
 from dataclasses import dataclass
 
+from dejima.model.spans import HAS_SPANS
+from dejima.model.transactions import Refusal, Status
 from dejima.protocol.attempts import pipeline
-from dejima.protocol.attempts.ordered_claims import (
+from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
+from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.attempts.trials import AttemptTrials, TrialRun
+from dejima.protocol.contention.hot_keys import MIN_RIVAL_COUNT, HotKeys
+from dejima.protocol.contention.ordered_claims import (
     MAX_ADMITTED_COUNT,
     MAX_CLAIM_BACKLOG,
     MAX_CLAIM_TRIAL_COUNT,
     wait_for_range,
 )
-from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
-from dejima.protocol.attempts.table import AttemptTable
-from dejima.protocol.attempts.trials import AttemptTrials, TrialRun
-from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Contended
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.transactions.hot_keys import MIN_RIVAL_COUNT, HotKeys
+from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.trial_runner import Evaluation, Wait
-from dejima.spans import HAS_SPANS
-from dejima.transactions import Refusal, Status
 
 _MAX_PIPELINED_TRIAL_SECONDS = 0.1
 """A trial delays the apply of its predecessors, so a slower one waits for their locks instead."""

@@ -4,14 +4,14 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
-from dejima.database.interface import Step, Trial, TrialRequest
-from dejima.database.jobs import RunTrials
-from dejima.database.large_steps import unpack_step
-from dejima.protocol.apply.history import CommitHistory
+from dejima.engine.chunks.large_steps import unpack_step
+from dejima.engine.interface import Step, Trial, TrialRequest
+from dejima.engine.jobs import RunTrials
+from dejima.model.spans import pack_locks
 from dejima.protocol.job_queue import JobQueue
-from dejima.protocol.locks import LockOwner, LockTable
+from dejima.protocol.sequencer.history import CommitHistory
+from dejima.protocol.sequencer.locks import LockOwner, LockTable
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
-from dejima.spans import pack_locks
 
 MAX_RUNNING_COUNT = 3
 

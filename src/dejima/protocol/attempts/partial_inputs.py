@@ -4,9 +4,9 @@ from itertools import chain
 
 from msgspec import structs
 
-from dejima.changes import RowChange
 from dejima.config.model import Group
-from dejima.database.interface import Accepted
+from dejima.engine.interface import Accepted
+from dejima.model.changes import RowChange
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.membership.roster import Roster, compute_distances

@@ -2,19 +2,19 @@
 
 from dataclasses import dataclass
 
-from dejima.protocol.apply.ordering import TimestampOrder
+from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
-from dejima.protocol.decision.consensus import Consensus
-from dejima.protocol.decision.delivery import Delivery
-from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.consensus.consensus import Consensus
+from dejima.protocol.consensus.delivery import Delivery
+from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.identifiers import BOOT_SHIFT, AttemptId
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.locks import find_queue_head
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import (
@@ -33,10 +33,10 @@ from dejima.protocol.messages import (
 )
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import create_unreachable_refusal, remove_detail
+from dejima.protocol.sequencer.locks import find_queue_head
+from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.protocol.witness_messages import CommitRecord
-from dejima.transactions import Refusal
 
 _COORDINATOR_PROBE_TICKS = 3
 _NEIGHBOUR_PROBE_TICKS = 4

@@ -6,19 +6,19 @@ from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
-from dejima.changes import LockKey
-from dejima.database.interface import Operations, StepResult, Trial
-from dejima.protocol.apply.queue import ApplyLatch, ViewChanges
+from dejima.engine.interface import Operations, StepResult, Trial
+from dejima.model.changes import LockKey
+from dejima.model.transactions import Outcome, Refusal
 from dejima.protocol.attempts.cascade import Cascade
 from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.clock import Clock
+from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.interface import InvalidStateError, check_invariants
-from dejima.protocol.locks import LockOwner
 from dejima.protocol.messages import Header, Hint, Proceed, VoteType
 from dejima.protocol.records import Prepared
+from dejima.protocol.sequencer.apply_queue import ApplyLatch, ViewChanges
+from dejima.protocol.sequencer.locks import LockOwner
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.protocol.witness_messages import CommitRecord
-from dejima.transactions import Outcome, Refusal
 
 
 class Phase(Enum):

@@ -6,10 +6,10 @@ with a later timestamp, so no commit record depends on another.
 
 from collections.abc import Iterable
 
-from dejima.database.interface import Operations
+from dejima.engine.interface import Operations
 from dejima.protocol.attempts.participant_state import ParticipantState, Phase
-from dejima.protocol.locks import LockOwner
 from dejima.protocol.messages import VoteType
+from dejima.protocol.sequencer.locks import LockOwner
 
 Predecessors = tuple[ParticipantState, ...]
 

@@ -3,12 +3,12 @@
 from collections.abc import Callable
 from functools import partial
 
-from dejima.database.interface import Commit
-from dejima.database.jobs import DiscardPrepared, PrepareSession
+from dejima.engine.interface import Commit
+from dejima.engine.jobs import DiscardPrepared, PrepareSession
+from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.participant_state import ParticipantState, Phase
 from dejima.protocol.identifiers import format_attempt_id
 from dejima.protocol.job_queue import JobQueue
-from dejima.transactions import Refusal
 
 PrepareCallback = Callable[[Refusal | None], None]
 

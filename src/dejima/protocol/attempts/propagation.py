@@ -4,8 +4,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
 
-from dejima.database.amendments.versions import AMENDMENT_PENDING
-from dejima.database.interface import PUTBACK_MISMATCH, Accepted, Step
+from dejima.engine.amendments.versions import AMENDMENT_PENDING
+from dejima.engine.interface import PUTBACK_MISMATCH, Accepted, Step
+from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.amendments import RoundGrants
 from dejima.protocol.attempts.cascade import Output, Results, list_withdrawn
 from dejima.protocol.attempts.hints import HintCodec, list_partial_changes
@@ -22,7 +23,6 @@ from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import ROW_CONSTRAINT_CODES, RULE_CODES, create_non_convergence_refusal
 from dejima.protocol.trial_runner import Evaluation
 from dejima.rules.putbacks.form import RULE_REJECTED
-from dejima.transactions import Refusal
 
 MAX_OUTPUT_COUNT = 32
 """A cascade that makes one peer send this many times is treated as endless."""

@@ -7,18 +7,18 @@ locks only if the complete delta begins with the same chunks.
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from dejima.database.interface import Step
-from dejima.database.refusals import StepError
+from dejima.engine.interface import Step
+from dejima.engine.refusals import StepError
 from dejima.protocol.attempts.chunk_trials import ChunkRun, ChunkTrials
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.transfer import DeltaTransfer, Download, WriteId, get_write_id
 from dejima.protocol.clock import Clock
-from dejima.protocol.decision.fencing import Fencing
-from dejima.protocol.locks import LockOwner, LockTable
+from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.membership.tracking import Tracker
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
+from dejima.protocol.sequencer.locks import LockOwner, LockTable
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
 
 

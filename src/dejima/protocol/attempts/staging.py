@@ -6,7 +6,7 @@ Every later commit of the peer waits for that apply.
 from dataclasses import dataclass
 from itertools import count
 
-from dejima.database.jobs import DiscardStage, Procedure, StageChunks
+from dejima.engine.jobs import DiscardStage, Procedure, StageChunks
 from dejima.protocol.attempts.participant_state import ParticipantState, Phase
 from dejima.protocol.clock import Clock
 from dejima.protocol.job_queue import JobQueue

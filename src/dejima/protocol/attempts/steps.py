@@ -3,15 +3,15 @@
 from collections.abc import Container
 from dataclasses import dataclass
 
-from dejima.database.chunks import unpack_operations
-from dejima.database.interface import MISPREDICTED, Refused, Step, Trial
+from dejima.engine.chunks.encoding import unpack_operations
+from dejima.engine.interface import MISPREDICTED, Refused, Step, Trial
+from dejima.model.transactions import Refusal, Status
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Batch
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.transactions import Refusal, Status
 
 Steps = dict[int, Step | None]
 """In index order. A delegated step whose ticket is spent is None."""

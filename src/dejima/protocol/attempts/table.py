@@ -7,27 +7,27 @@ from itertools import takewhile
 
 import msgspec
 
-from dejima.database.interface import MISPREDICTED, Accepted, Commit, Refused
-from dejima.database.key_changes import KeyChanges, create_entry, list_client_results, list_key_changes
-from dejima.protocol.apply.ordering import TimestampOrder
-from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
+from dejima.engine.interface import MISPREDICTED, Accepted, Commit, Refused
+from dejima.engine.keys.key_changes import KeyChanges, create_entry, list_client_results, list_key_changes
+from dejima.model.transactions import Outcome, Status
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase, Revision
 from dejima.protocol.attempts.prepared_sessions import PrepareCallback, SessionPreparer
 from dejima.protocol.clock import Clock
-from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.identifiers import AttemptId, format_attempt_id
-from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Confirm, Decision, Finished, Header
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.records import Discarded, Prepared
+from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
+from dejima.protocol.sequencer.locks import LockTable
+from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.digest_store import KeyDigestStore
 from dejima.protocol.transactions.results import StoredResult, decode_result
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.trial_runner import TrialRunner
-from dejima.transactions import Outcome, Status
 
 
 @dataclass(eq=False)

@@ -11,7 +11,7 @@ from random import Random
 
 from msgspec import DecodeError, structs
 
-from dejima.database.chunks import MAX_PACKED_BYTES, create_packed_change, get_chunks, unpack_changes
+from dejima.engine.chunks.encoding import MAX_PACKED_BYTES, create_packed_change, get_chunks, unpack_changes
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.interface import ProtocolViolationError

@@ -2,18 +2,18 @@
 
 from dataclasses import dataclass
 
-from dejima.database.interface import Refused, Step, Trial, TrialRequest
-from dejima.database.jobs import LockEstimator
-from dejima.protocol.apply.history import CommitHistory
-from dejima.protocol.apply.queue import ViewChanges
+from dejima.engine.interface import Refused, Step, Trial, TrialRequest
+from dejima.engine.jobs import LockEstimator
+from dejima.model.spans import HAS_SPANS
 from dejima.protocol.attempts import pipeline
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.steps import StepBuilder, Steps
-from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.sequencer.apply_queue import ViewChanges
+from dejima.protocol.sequencer.history import CommitHistory
+from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
-from dejima.spans import HAS_SPANS
 
 _MAX_BUSY_CLAIM_COUNT = 4
 

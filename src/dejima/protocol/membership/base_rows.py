@@ -5,15 +5,15 @@ from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import product
 
-from dejima.changes import Row, RowChange
-from dejima.database.interface import Step, TrialRequest
-from dejima.database.jobs import Procedure, RunTrials
-from dejima.database.scans import ScanRunner
+from dejima.engine.copies.scans import ScanRunner
+from dejima.engine.interface import Step, TrialRequest
+from dejima.engine.jobs import Procedure, RunTrials
+from dejima.model.changes import Row, RowChange
+from dejima.model.transactions import Statement
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 from dejima.rules.views.columns import ColumnSources, find_column_sources
 from dejima.sql.catalog import Index
 from dejima.sql.tokens import split_words
-from dejima.transactions import Statement
 
 ViewName = tuple[str, str]
 """A group and one of its shared tables."""

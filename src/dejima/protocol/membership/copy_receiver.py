@@ -8,16 +8,13 @@ from random import Random
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from dejima.changes import READ, LockSet, Row, RowChange
-from dejima.database.interface import Commit, Operations, Step, Trial, TrialRequest
-from dejima.database.jobs import PARTITIONS_CHANGED, Procedure, ReadSharedRows, RunTrials
-from dejima.database.scans import ScanRunner, TableKey
-from dejima.protocol.apply.history import CommitHistory
-from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
+from dejima.engine.copies.scans import ScanRunner, TableKey
+from dejima.engine.interface import Commit, Operations, Step, Trial, TrialRequest
+from dejima.engine.jobs import PARTITIONS_CHANGED, Procedure, ReadSharedRows, RunTrials
+from dejima.model.changes import READ, LockSet, Row, RowChange
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.job_queue import JobQueue
-from dejima.protocol.locks import PEER_LOCK, LockOwner, LockTable
 from dejima.protocol.membership.base_rows import BaseRows
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, KeyQueue
 from dejima.protocol.membership.key_updates import KeyUpdates, describe_key_update
@@ -27,6 +24,9 @@ from dejima.protocol.membership.row_moves import find_move
 from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
 from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
+from dejima.protocol.sequencer.history import CommitHistory
+from dejima.protocol.sequencer.locks import PEER_LOCK, LockOwner, LockTable
 
 _RETRY_TICKS = 10
 MAX_BUFFERED_ROW_COUNT, _MAX_BUFFERED_BYTES = 4000, 4 << 20

@@ -6,13 +6,12 @@ from functools import partial
 
 from msgspec import msgpack
 
-from dejima.changes import Row
-from dejima.database.jobs import Procedure, ReadSharedRows
-from dejima.database.key_changes import KeyHistory
-from dejima.database.key_history_expiry import read_dated_key_history
-from dejima.database.ranges import SUBRANGE_COUNT, KeyRanges, list_different_residues
-from dejima.database.scans import Scan, ScanError, ScanRunner, TableKey
-from dejima.protocol.apply.ordering import TimestampOrder
+from dejima.engine.commits.key_history_expiry import read_dated_key_history
+from dejima.engine.copies.range_digests import SUBRANGE_COUNT, KeyRanges, list_different_residues
+from dejima.engine.copies.scans import Scan, ScanError, ScanRunner, TableKey
+from dejima.engine.jobs import Procedure, ReadSharedRows
+from dejima.engine.keys.key_changes import KeyHistory
+from dejima.model.changes import Row
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
@@ -22,6 +21,7 @@ from dejima.protocol.membership.key_queue import KeyQueue
 from dejima.protocol.membership.tracking import TrackedCopy
 from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.sequencer.ordering import TimestampOrder
 
 _SESSION_TIMEOUT_TICKS = 250
 _MAX_CHUNK_BYTES = 1 << 20

@@ -7,15 +7,15 @@ A member that merely deletes a name from its own alliance.toml therefore release
 from dataclasses import dataclass
 
 from dejima.protocol.attempts.table import AttemptTable
-from dejima.protocol.decision.consensus import Consensus
-from dejima.protocol.decision.delivery import Delivery
+from dejima.protocol.consensus.consensus import Consensus
+from dejima.protocol.consensus.delivery import Delivery
+from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Confirm, ReleaseReply, ReleaseRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.transactions.table import TransactionTable
-from dejima.protocol.witness_messages import CommitRecord
 
 
 @dataclass(eq=False)

@@ -8,13 +8,13 @@ from hashlib import blake2b
 import msgspec
 
 from dejima.config.model import Group
+from dejima.model.transactions import Refusal, Status
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.membership.labels import format_label
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Delta, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord
-from dejima.transactions import Refusal, Status
 
 MEMBER_STAGES = (Stage.STARTED, Stage.SUSPENDED)
 """The other members count on this one, so only a switch changes its views or its membership."""

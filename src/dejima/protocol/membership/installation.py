@@ -9,19 +9,16 @@ from hashlib import blake2b
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from dejima.changes import LockSet
 from dejima.config.alliance import ALLIANCE_FILE_NAME
 from dejima.config.model import Alliance, PeerConfig
-from dejima.database.interface import Commit
-from dejima.database.jobs import InstallShares, LogPartitions, Procedure, ReserveTables
-from dejima.database.migration_steps import NewMigration
-from dejima.database.scans import MigrationVerdict, MigrationView, Scan, ScanError
+from dejima.engine.copies.scans import MigrationVerdict, MigrationView, Scan, ScanError
+from dejima.engine.interface import Commit
+from dejima.engine.jobs import InstallShares, LogPartitions, Procedure, ReserveTables
+from dejima.engine.migrations.steps import NewMigration
 from dejima.errors import ConfigurationError, TablesLockedError
-from dejima.protocol.apply.history import CommitHistory
-from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
+from dejima.model.changes import LockSet
 from dejima.protocol.clock import Clock
 from dejima.protocol.job_queue import JobQueue
-from dejima.protocol.locks import LockOwner, LockTable
 from dejima.protocol.membership import plan
 from dejima.protocol.membership.groups import MEMBER_STAGES, Groups
 from dejima.protocol.membership.plan import Files
@@ -30,6 +27,9 @@ from dejima.protocol.membership.tracking import Tracker
 from dejima.protocol.messages import Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, Installed
+from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
+from dejima.protocol.sequencer.history import CommitHistory
+from dejima.protocol.sequencer.locks import LockOwner, LockTable
 from dejima.protocol.trial_runner import TrialRunner
 
 STALE_READ_CAUSE = "a transaction has changed the rows from which the migration was computed"

@@ -3,8 +3,8 @@
 from functools import partial
 from itertools import islice
 
-from dejima.database.ranges import KeyRanges
-from dejima.database.scans import Scan, ScanError, ScanRunner, TableKey, list_keys
+from dejima.engine.copies.range_digests import KeyRanges
+from dejima.engine.copies.scans import Scan, ScanError, ScanRunner, TableKey, list_keys
 from dejima.protocol.membership.tracking import TrackedCopy
 
 CHUNK_ROW_COUNT = 256

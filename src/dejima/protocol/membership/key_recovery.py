@@ -4,14 +4,14 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from random import Random
 
-from dejima.database.interface import Commit
-from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
+from dejima.engine.interface import Commit
 from dejima.protocol.clock import Clock
-from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.key_digests import KeyDigester, format_result_key, split_digests
 from dejima.protocol.membership.tracking import COPY_ID
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recovery_messages import KeyDigestReply, KeyDigestRequest
+from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
 
 _RETRY_TICKS = 15
 

@@ -3,10 +3,10 @@
 from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 
-from dejima.changes import Row, RowChange, create_key_update_marker, is_key_update_marker
-from dejima.database.interface import Step, TrialRequest
-from dejima.database.jobs import UNREADABLE_RESULT, LookUpResults, Procedure, ReadSharedRows, RunTrials
-from dejima.database.key_changes import (
+from dejima.engine.copies.scans import TableKey
+from dejima.engine.interface import Step, TrialRequest
+from dejima.engine.jobs import UNREADABLE_RESULT, LookUpResults, Procedure, ReadSharedRows, RunTrials
+from dejima.engine.keys.key_changes import (
     KeyChanges,
     KeyHistory,
     create_entry,
@@ -14,7 +14,7 @@ from dejima.database.key_changes import (
     format_entry_key,
     read_entry_timestamp,
 )
-from dejima.database.scans import TableKey
+from dejima.model.changes import Row, RowChange, create_key_update_marker, is_key_update_marker
 from dejima.protocol.membership.base_rows import BaseRows
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 

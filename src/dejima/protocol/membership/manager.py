@@ -6,23 +6,20 @@ from random import Random
 from typing import Any
 
 from dejima.config.model import PeerConfig
-from dejima.database.interface import Commit, Step, StepResult
-from dejima.database.jobs import Procedure, ReserveKeys
+from dejima.engine.interface import Commit, Step, StepResult
+from dejima.engine.jobs import Procedure, ReserveKeys
+from dejima.model.transactions import Refusal
 from dejima.protocol import messages
-from dejima.protocol.apply.history import CommitHistory
-from dejima.protocol.apply.ordering import TimestampOrder
-from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
-from dejima.protocol.decision.consensus import Consensus
-from dejima.protocol.decision.delivery import Delivery
-from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.consensus.consensus import Consensus
+from dejima.protocol.consensus.delivery import Delivery
+from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.interface import PeerStatus
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.copy_receiver import Receivers, RowWriter
 from dejima.protocol.membership.copy_source import CopySource
 from dejima.protocol.membership.eviction import Evictions
@@ -40,10 +37,13 @@ from dejima.protocol.membership.withdrawal import Withdrawals
 from dejima.protocol.messages import CopyRequest, Stage, SwitchRequest, VerifyRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, Installed, Record, decode_configuration
+from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
+from dejima.protocol.sequencer.history import CommitHistory
+from dejima.protocol.sequencer.locks import LockTable
+from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.trial_runner import TrialRunner
 from dejima.rules.views.columns import find_column_sources
-from dejima.transactions import Refusal
 
 _RELEASE_INTERVAL_TICKS = 10
 

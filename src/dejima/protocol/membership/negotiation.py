@@ -10,10 +10,9 @@ from random import Random
 
 from msgspec.structs import replace
 
-from dejima.protocol.apply.queue import ApplyQueue
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock
-from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.membership import plan
 from dejima.protocol.membership.copy_receiver import Receivers
 from dejima.protocol.membership.groups import MEMBER_STAGES, Groups, compute_fingerprint
@@ -25,6 +24,7 @@ from dejima.protocol.membership.tracking import TrackedCopy, Tracker
 from dejima.protocol.messages import GroupOffer, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
+from dejima.protocol.sequencer.apply_queue import ApplyQueue
 
 _OFFER_INTERVAL_TICKS = 15
 _OFFER_LIFETIME_TICKS = 250

@@ -11,13 +11,11 @@ from functools import cached_property, partial
 
 from msgspec.structs import replace
 
-from dejima.database.interface import Commit, Operations
-from dejima.database.key_changes import KeyHistory
-from dejima.protocol.apply.ordering import TimestampOrder
-from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
-from dejima.protocol.decision.consensus import Consensus
-from dejima.protocol.decision.delivery import Delivery
-from dejima.protocol.decision.fencing import Fencing
+from dejima.engine.interface import Commit, Operations
+from dejima.engine.keys.key_changes import KeyHistory
+from dejima.protocol.consensus.consensus import Consensus
+from dejima.protocol.consensus.delivery import Delivery
+from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.base_rows import BaseRows
@@ -31,6 +29,8 @@ from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
 from dejima.protocol.messages import CopyChunk, CopyState, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import Identity, PeerCheckpoint, Record
+from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
+from dejima.protocol.sequencer.ordering import TimestampOrder
 
 RESYNCHRONIZATION_ID = COPY_ID
 

@@ -1,12 +1,12 @@
 """Repeats an update that moved a row from one group's view to another's, to keep its private data."""
 
-from dejima.changes import Row, RowChange
-from dejima.database.interface import Operations, Step, Trial, TrialRequest
-from dejima.database.jobs import Procedure, ReadSharedRows, RunTrials
+from dejima.engine.interface import Operations, Step, Trial, TrialRequest
+from dejima.engine.jobs import Procedure, ReadSharedRows, RunTrials
+from dejima.model.changes import Row, RowChange
+from dejima.model.transactions import Statement
 from dejima.protocol.membership.tracking import TrackedCopy, Tracker
 from dejima.sql.catalog import Catalog
 from dejima.sql.text import quote_name, quote_table
-from dejima.transactions import Statement
 
 
 def find_move(

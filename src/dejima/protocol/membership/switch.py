@@ -8,16 +8,15 @@ from dataclasses import dataclass
 
 from msgspec import msgpack
 
-from dejima.database.key_changes import create_entry, format_baseline_id
+from dejima.engine.keys.key_changes import create_entry, format_baseline_id
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.coordinator_state import AbortReason, BatchPolicy, CoordinatorState, Interrupted
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
-from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.identifiers import AttemptId
-from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.copy_receiver import Receivers
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.labels import format_label
@@ -26,6 +25,7 @@ from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Stage, SwitchRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, decode_configuration
+from dejima.protocol.sequencer.locks import LockTable
 
 _PRIORITY = 1
 """Older than every write, so a switch never starves."""

@@ -9,18 +9,18 @@ from functools import partial
 from hashlib import blake2b
 from itertools import filterfalse
 
-from dejima.changes import Row, RowChange, is_key_update_marker
 from dejima.config.model import SharedTable
-from dejima.database.chunks import expand_changes
-from dejima.database.interface import Accepted, Refused, Step, StepResult, Trial
-from dejima.database.ranges import KeyRanges, RangeSummary, summarize_rows
-from dejima.database.scans import GroupSummary, Scan, ScanError, ScanRunner, TableKey, summarize_group
-from dejima.protocol.apply.queue import QueuedCommit, ViewChanges
+from dejima.engine.chunks.encoding import expand_changes
+from dejima.engine.copies.range_digests import KeyRanges, RangeSummary, summarize_rows
+from dejima.engine.copies.scans import GroupSummary, Scan, ScanError, ScanRunner, TableKey, summarize_group
+from dejima.engine.interface import Accepted, Refused, Step, StepResult, Trial
+from dejima.model.changes import Row, RowChange, is_key_update_marker
+from dejima.model.transactions import Refusal
 from dejima.protocol.clock import Clock
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.plan import PROPOSED_SUFFIX
 from dejima.protocol.messages import Stage
-from dejima.transactions import Refusal
+from dejima.protocol.sequencer.apply_queue import QueuedCommit, ViewChanges
 
 COPY_ID = "resynchronization"
 """The transaction id of every commit that copies rows from another member."""

@@ -5,16 +5,16 @@ from contextlib import suppress
 from dataclasses import dataclass
 from decimal import Decimal, InvalidOperation
 
-from dejima.changes import Row, RowChange
 from dejima.config.model import SharedTable
-from dejima.database.amendments.versions import decode_version
-from dejima.database.chunks import get_chunks
-from dejima.database.interface import Step, StepResult
+from dejima.engine.amendments.versions import decode_version
+from dejima.engine.chunks.encoding import get_chunks
+from dejima.engine.interface import Step, StepResult
+from dejima.model.changes import Row, RowChange
+from dejima.model.transactions import Refusal, Status
 from dejima.protocol.membership import plan
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.proposal import Proposal
 from dejima.protocol.messages import Stage
-from dejima.transactions import Refusal, Status
 
 
 @dataclass(eq=False)

@@ -4,22 +4,22 @@ import math
 from dataclasses import dataclass
 from functools import partial
 
+from dejima.model.transactions import Outcome, Refusal, Status
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.coordinator_state import Failed
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.clock import Clock, get_size_allowance
-from dejima.protocol.decision.consensus import Consensus
+from dejima.protocol.consensus.consensus import Consensus
+from dejima.protocol.contention.hot_keys import HotKeys
 from dejima.protocol.interface import ReplyCallback
 from dejima.protocol.key_digests import KeyDigester
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.transactions.hot_keys import HotKeys
+from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.transactions.results import StoredResult, compute_fingerprint
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.transactions import Outcome, Refusal, Status
 
 
 @dataclass(eq=False)

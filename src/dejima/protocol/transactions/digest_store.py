@@ -8,11 +8,10 @@ from hashlib import blake2b
 
 from msgspec.structs import replace
 
-from dejima.database.interface import Commit
-from dejima.database.jobs import UNREADABLE_RESULT, LookUpResults, Procedure
-from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
+from dejima.engine.interface import Commit
+from dejima.engine.jobs import UNREADABLE_RESULT, LookUpResults, Procedure
 from dejima.protocol.clock import Clock
-from dejima.protocol.decision.fencing import Fencing
+from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.key_digests import DIGEST_BYTES
 from dejima.protocol.membership.groups import MEMBER_STAGES, Groups
@@ -21,6 +20,7 @@ from dejima.protocol.messages import GroupOffer, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import KeyDigestGaps, KeyDigestsSaved
 from dejima.protocol.recovery_messages import KeyDigestReply, KeyDigestRequest
+from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
 
 BLOCK_DIGEST_COUNT = 128
 REPLY_BLOCK_COUNT = 16

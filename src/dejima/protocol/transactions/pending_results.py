@@ -6,12 +6,12 @@ from functools import partial
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from dejima.database.interface import Commit
-from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
+from dejima.engine.interface import Commit
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.records import PendingResults
+from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
 from dejima.protocol.transactions.results import StoredResult
 from dejima.protocol.transactions.transaction import Transaction
 

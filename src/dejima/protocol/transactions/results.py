@@ -7,11 +7,11 @@ from typing import NamedTuple
 
 import msgspec
 
-from dejima.database.jobs import UNREADABLE_RESULT, LookUpResults, Procedure
+from dejima.engine.jobs import UNREADABLE_RESULT, LookUpResults, Procedure
+from dejima.model.transactions import Outcome, Statement, Status, restore_original
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.key_digests import KeyDigester, format_result_key
-from dejima.transactions import Outcome, Statement, Status, restore_original
 
 
 class StoredResult(msgspec.Struct, array_like=True, gc=False):

@@ -14,8 +14,9 @@
 from dataclasses import dataclass
 from functools import partial
 
-from dejima.database.amendments.versions import AMENDMENT_PENDING
-from dejima.database.interface import MISPREDICTED, PUTBACK_MISMATCH
+from dejima.engine.amendments.versions import AMENDMENT_PENDING
+from dejima.engine.interface import MISPREDICTED, PUTBACK_MISMATCH
+from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.coordinator_state import (
     AbortReason,
     Conflict,
@@ -29,16 +30,15 @@ from dejima.protocol.attempts.coordinator_state import (
 )
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.clock import Clock
-from dejima.protocol.decision.delivery import Delivery
+from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Batch
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import NON_CONVERGENT, create_conflict_refusal, create_unreachable_refusal
+from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.transactions import Refusal
 
 _BATCH_DEPENDENT_CODES = (AMENDMENT_PENDING, "copies_differ", MISPREDICTED, NON_CONVERGENT, PUTBACK_MISMATCH)
 """A batch cannot carry hints, and an amendment of one step outdates the before images of later ones."""

@@ -4,23 +4,23 @@ from dataclasses import dataclass
 from itertools import count
 from typing import NamedTuple
 
-from dejima.changes import LockSet
-from dejima.database.interface import Operations, Step, Trial, TrialRequest
-from dejima.database.jobs import RunTrials
-from dejima.database.refusals import build_row_limit_error
-from dejima.protocol.apply.history import CommitHistory
-from dejima.protocol.apply.ordering import TimestampOrder
+from dejima.engine.interface import Operations, Step, Trial, TrialRequest
+from dejima.engine.jobs import RunTrials
+from dejima.engine.refusals import build_row_limit_error
+from dejima.model.changes import LockSet
+from dejima.model.transactions import Outcome, Refusal, Statement, Status
 from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
 from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.protocol.job_queue import JobQueue
-from dejima.protocol.locks import PEER_LOCK, LockOwner, LockTable, Rank
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import create_conflict_refusal
+from dejima.protocol.sequencer.history import CommitHistory
+from dejima.protocol.sequencer.locks import PEER_LOCK, LockOwner, LockTable, Rank
+from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.clients import ClientRequests
 from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.trial_runner import Evaluation, TrialRunner
-from dejima.transactions import Outcome, Refusal, Statement, Status
 
 _MAX_BLOCKING_TICKS = 10
 """A session that keeps an attempt waiting this long loses the conflict, whatever its age."""

@@ -7,22 +7,22 @@ from functools import partial
 
 import msgspec
 
-from dejima.database.interface import Commit
-from dejima.protocol.apply.queue import ApplyQueue, QueuedCommit
+from dejima.engine.interface import Commit
+from dejima.model.transactions import Outcome, Refusal, Status
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
-from dejima.protocol.locks import LockTable
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import DelegateReply
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.records import Acknowledged, PendingResults
 from dejima.protocol.refusals import remove_detail
+from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
+from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.transactions.admission import AdmissionLimit
 from dejima.protocol.transactions.pending_results import PendingResultKeeper
 from dejima.protocol.transactions.results import Lookup, ResultLookup, StoredResult, decode_result
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.transactions import Outcome, Refusal, Status
 
 _FINAL_DELEGATION_CODES = ("peer_unreachable", "queue_full", "queue_timeout")
 """Besides rejections, the refusals after which the origin of a delegated write need not run it."""

@@ -4,12 +4,12 @@ import re
 from dataclasses import dataclass, field
 from functools import lru_cache
 
-from dejima.changes import LockSet, RowUpdate
+from dejima.model.changes import LockSet, RowUpdate
+from dejima.model.transactions import Outcome, Statement
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.interface import Captured, ReplyCallback
-from dejima.protocol.locks import LockOwner
 from dejima.protocol.messages import Delegate, Hint
-from dejima.transactions import Outcome, Statement
+from dejima.protocol.sequencer.locks import LockOwner
 
 _LITERAL = re.compile(r"'[^']*'|\b\d+\b")
 

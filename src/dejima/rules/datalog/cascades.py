@@ -3,7 +3,7 @@
 from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.putbacks.form import Change
 from dejima.rules.rows import RowGetter, build_getter
 from dejima.sql.catalog import Catalog

@@ -5,7 +5,7 @@ import operator
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.datalog.program import Comparison, Constant, Expression, Operation
 from dejima.rules.putbacks.form import create_rejection
 from dejima.sql.expressions.operators import UndefinedResultError

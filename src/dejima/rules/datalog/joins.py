@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.datalog.expressions import compile_expression
 from dejima.rules.datalog.lookups import Context, Lookup, TableRead, has_rows
 from dejima.rules.datalog.program import (

@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.datalog.sources import Indexes, SourceTable
 from dejima.rules.putbacks.form import Execute
 from dejima.rules.rows import build_index_getter

@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from functools import cache
 from typing import NamedTuple
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.datalog.lookups import (
     Context,
     Lookup,

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterator, Sequence
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.datalog.program import Program, Rule, Variable
 from dejima.rules.datalog.rewriting import Unfolder, simplify_rule
 from dejima.rules.datalog.sources import Indexes, SourceTable

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.datalog.program import Program, Rule, iterate_variables
 from dejima.rules.datalog.rewriting import simplify_rule
 from dejima.rules.datalog.sources import SourceTable

@@ -7,8 +7,9 @@ rule gains or loses through the change need to be considered.
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 
-from dejima.changes import Row
 from dejima.config.model import SharedTable
+from dejima.model.changes import Row
+from dejima.model.transactions import RefusalError
 from dejima.rules.datalog.cascades import KeyCascades
 from dejima.rules.datalog.implication import is_contradictory
 from dejima.rules.datalog.lookups import Context, TableRead, has_rows
@@ -36,7 +37,6 @@ from dejima.rules.putbacks.form import (
 )
 from dejima.rules.rows import build_getter
 from dejima.sql.catalog import Catalog
-from dejima.transactions import RefusalError
 
 
 class _SourceDelta:

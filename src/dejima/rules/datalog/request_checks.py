@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextvars import ContextVar
 from itertools import product
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.datalog.lookups import Context
 from dejima.rules.datalog.overlays import Overlay, PreviousState, RowCounts, create_previous_context
 from dejima.rules.datalog.private_columns import Column, iterate_read_columns, project_row_counts

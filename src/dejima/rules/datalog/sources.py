@@ -4,9 +4,10 @@ import re
 from collections.abc import Collection, Iterable
 from functools import lru_cache
 
-from dejima.changes import Row
 from dejima.config.document import suggest_name
 from dejima.config.model import ColumnType
+from dejima.model.changes import Row
+from dejima.model.values import InvalidValueError, RowCanonicalizer
 from dejima.rules.datalog.parser import TYPE_NAMES
 from dejima.rules.datalog.program import DatalogError, Declaration
 from dejima.rules.putbacks.form import Execute, create_rejection
@@ -15,7 +16,6 @@ from dejima.rules.putbacks.temporary_values import list_temporary_values
 from dejima.rules.rows import build_getter
 from dejima.sql.catalog import Catalog, Column
 from dejima.sql.text import get_affinity, quote_name
-from dejima.values import InvalidValueError, RowCanonicalizer
 
 Indexes = tuple[int, ...]
 """Columns of a predicate."""

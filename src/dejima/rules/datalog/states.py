@@ -6,7 +6,7 @@ from functools import cache
 from statistics import fmean
 from typing import Any
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.datalog.implication import detects_requested_change
 from dejima.rules.datalog.joins import GetLookup, JoinPlan
 from dejima.rules.datalog.lookups import (

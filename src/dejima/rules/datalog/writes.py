@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from graphlib import CycleError, TopologicalSorter
 from typing import Any, NamedTuple
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.datalog.sources import Indexes, SourceTable
 from dejima.rules.putbacks.form import Execute
 

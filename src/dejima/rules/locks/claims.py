@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from itertools import count
 from typing import Any
 
-from dejima.changes import LockKey
+from dejima.model.changes import LockKey
 from dejima.rules.locks.conditions import get_parameter_key
 from dejima.rules.locks.schema import Prefix, Schema, TableSchema
 from dejima.sql.functions import may_be_aggregate

@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from dejima.changes import READ
+from dejima.model.changes import READ
 from dejima.rules.locks.schema import Prefix, TableSchema
 from dejima.sql.errors import StatementError
 

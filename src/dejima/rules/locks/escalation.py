@@ -7,8 +7,8 @@ intention key instead, which only a writer of the whole table conflicts with.
 from collections import Counter
 from operator import itemgetter
 
-from dejima.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
-from dejima.spans import HAS_SPANS, SPAN, pack_locks
+from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
+from dejima.model.spans import HAS_SPANS, SPAN, pack_locks
 
 MAX_LOCK_COUNT = 10_000
 

@@ -13,13 +13,13 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Any
 
-from dejima.changes import READ, WRITE, LockKey, LockSet
+from dejima.model.changes import READ, WRITE, LockKey, LockSet
+from dejima.model.spans import create_range_span
 from dejima.rules.locks.constraints import Access, Constant
 from dejima.rules.locks.keys import UnboundedReadError
 from dejima.rules.locks.rows import Image
 from dejima.rules.locks.schema import TableSchema
 from dejima.rules.views.syntax import split_conjuncts
-from dejima.spans import create_range_span
 from dejima.sql.catalog import Catalog
 from dejima.sql.names import NameResolver
 from dejima.sql.tree import exp

@@ -9,7 +9,8 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from functools import cache, cached_property
 from itertools import product
 
-from dejima.changes import READ, LockSet, merge_locks
+from dejima.model.changes import READ, LockSet, merge_locks
+from dejima.model.spans import SPAN, pack_locks
 from dejima.rules.locks.constraints import Bound, Parameter, Term
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT, LockEscalator
 from dejima.rules.locks.orders import RowOrder
@@ -20,7 +21,6 @@ from dejima.rules.locks.scopes import Relation
 from dejima.rules.locks.sessions import SessionPlanner
 from dejima.rules.locks.statements import StatementPlan
 from dejima.rules.locks.writes import StatementAnalyzer
-from dejima.spans import SPAN, pack_locks
 from dejima.sql.catalog import Catalog
 
 RowOperation = tuple[str, Image | None, Image | None]

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from dejima.changes import EXCLUSIVE, READ
+from dejima.model.changes import EXCLUSIVE, READ
 from dejima.rules.locks.conditions import ConditionAnalyzer
 from dejima.rules.locks.constraints import ConstraintGraph, Term, Variable
 from dejima.rules.locks.schema import Schema

@@ -11,10 +11,10 @@ from typing import Any, NamedTuple, NoReturn
 
 import msgspec
 
-from dejima.changes import READ, WRITE, LockKey, LockSet
+from dejima.model.changes import READ, WRITE, LockKey, LockSet
+from dejima.model.spans import HAS_SPANS, create_range_span
 from dejima.rules.locks.constraints import Access, Bound, Constant, Lookup, Parameter
 from dejima.rules.locks.keys import UnboundedReadError
-from dejima.spans import HAS_SPANS, create_range_span
 from dejima.sql.text import quote_name, quote_table
 
 MAX_LOOKUP_COUNT = 64

@@ -12,7 +12,7 @@ Existence is a key of its own, so that updating other columns of a parent does n
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple
 
-from dejima.changes import EXCLUSIVE, READ, WRITE, LockSet
+from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockSet
 from dejima.rules.codegen import build_function, format_tuple
 from dejima.rules.locks.keys import UnboundedReadError
 from dejima.rules.locks.schema import Schema, TableSchema

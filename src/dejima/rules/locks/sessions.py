@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from functools import lru_cache
 from typing import Any, NamedTuple
 
-from dejima.changes import EXCLUSIVE, LockSet
+from dejima.model.changes import EXCLUSIVE, LockSet
 from dejima.rules.locks.claims import Claim, find_claim
 from dejima.rules.locks.constraints import Access, Bound, Parameter
 from dejima.rules.locks.reads import NO_LOOKUPS, ReadPlan, RowSource, RunLookup

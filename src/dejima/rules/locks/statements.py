@@ -5,7 +5,7 @@ from dataclasses import replace
 from functools import cached_property
 from typing import Any, NamedTuple
 
-from dejima.changes import READ, LockSet
+from dejima.model.changes import READ, LockSet
 from dejima.rules.locks.claims import KEYS_PARAMETER, Claim, find_claim, find_ordered_claim
 from dejima.rules.locks.constraints import Access, Bound, Parameter
 from dejima.rules.locks.orders import RowOrder, has_ranks, list_filters

@@ -3,7 +3,7 @@
 from collections.abc import Container
 from typing import Any
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.prediction.programs import Update
 from dejima.sql.expressions.terms import LEAF_KINDS, Term, find_columns
 from dejima.sql.literals import LITERAL_PREFIX

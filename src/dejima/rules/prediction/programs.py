@@ -5,8 +5,8 @@ from typing import Any
 
 import msgspec
 
-from dejima.changes import Row
 from dejima.config.model import ColumnType, SharedTable
+from dejima.model.changes import Row
 from dejima.rules.views.syntax import split_conjuncts
 from dejima.sql.expressions.conversion import TermConverter, TypedTerm
 from dejima.sql.expressions.operators import UndefinedResultError

@@ -4,15 +4,15 @@ from collections.abc import Callable, Iterable, Sequence
 
 from msgspec import Struct
 
-from dejima.changes import Row
 from dejima.config.model import SharedTable
+from dejima.model.changes import Row
+from dejima.model.values import ALWAYS_CANONICAL_TYPES
 from dejima.rules.codegen import build_function, format_tuple
 from dejima.rules.putbacks.form import Parameter, Putback
 from dejima.sql.catalog import Catalog, Table
 from dejima.sql.parsing import parse_statement
 from dejima.sql.text import get_affinity
 from dejima.sql.tree import exp
-from dejima.values import ALWAYS_CANONICAL_TYPES
 
 _MAX_TEXT_LENGTH = 4096
 _STORAGE_TESTS = {

@@ -10,10 +10,10 @@ from typing import Any, Protocol
 
 from msgspec import Struct
 
-from dejima.changes import Row
 from dejima.config.model import SharedTable
-from dejima.transactions import Refusal, RefusalError, Status
-from dejima.values import RowCanonicalizer
+from dejima.model.changes import Row
+from dejima.model.transactions import Refusal, RefusalError, Status
+from dejima.model.values import RowCanonicalizer
 
 Execute = Callable[[str, dict[str, Any]], Sequence[Row]]
 """Runs one statement with `:name` parameters and returns its rows."""

@@ -5,10 +5,10 @@ from collections.abc import Sequence
 from functools import lru_cache
 
 from dejima.config.model import ColumnType, SharedTable
+from dejima.model.values import get_collation_name
 from dejima.sql.errors import StatementError
 from dejima.sql.parsing import parse_statement
 from dejima.sql.tree import exp
-from dejima.values import get_collation_name
 
 POSTGRES_TYPES = {
     **{column_type: column_type.value for column_type in ColumnType},

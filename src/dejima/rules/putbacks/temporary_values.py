@@ -3,8 +3,8 @@
 from datetime import date
 from uuid import UUID
 
-from dejima.changes import Row
 from dejima.config.model import ColumnType
+from dejima.model.changes import Row
 
 
 def list_temporary_values(column_type: ColumnType, number: int) -> Row:

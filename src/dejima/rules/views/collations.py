@@ -7,7 +7,7 @@ not, so the peer would commit a row on which a scan of the view fails.
 import re
 from collections.abc import Callable, Sequence
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.sql.text import quote_name, quote_text
 
 _CALL_PATTERN = re.compile(r":(?:opfuncid|funcid|aggfnoid) (\d+) [^{}]*:inputcollid 0 ")

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator, Sequence
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.rules.views.query import Block, Query, list_queries
 from dejima.rules.views.syntax import UnsupportedViewError, is_aggregate
 from dejima.sql.catalog import Catalog

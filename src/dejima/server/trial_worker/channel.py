@@ -2,7 +2,7 @@
 
 import pickle
 
-from dejima.database.postgresql.database import PostgresqlDatabase
+from dejima.backends.postgresql.database import PostgresqlDatabase
 from dejima.server.trial_worker.messages import ObservedNames
 from dejima.server.workers.channel import Channel
 

@@ -4,9 +4,9 @@ from typing import Any
 
 from msgspec import Struct
 
-from dejima.changes import LockKey
-from dejima.database.interface import Operations
-from dejima.database.jobs import TrialJob
+from dejima.engine.interface import Operations
+from dejima.engine.jobs import TrialJob
+from dejima.model.changes import LockKey
 
 
 class StartJob(Struct, gc=False):

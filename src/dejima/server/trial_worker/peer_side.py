@@ -6,10 +6,10 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from dejima.changes import LockKey
-from dejima.database.interface import Operations, Step, TrialRequest
-from dejima.database.jobs import RunTrials, TrialJob
-from dejima.database.postgresql.database import PostgresqlDatabase
+from dejima.backends.postgresql.database import PostgresqlDatabase
+from dejima.engine.interface import Operations, Step, TrialRequest
+from dejima.engine.jobs import RunTrials, TrialJob
+from dejima.model.changes import LockKey
 from dejima.server.trial_worker import messages
 from dejima.server.trial_worker.channel import AdapterChannel
 

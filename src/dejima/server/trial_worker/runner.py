@@ -8,10 +8,10 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, cast
 
-from dejima.database.interface import Step
-from dejima.database.jobs import Apply, CaptureStep, Job, RunLargeStep, RunTrials, TrialJob
-from dejima.database.managed import ManagedDatabase
-from dejima.database.postgresql.database import PostgresqlDatabase
+from dejima.backends.postgresql.database import PostgresqlDatabase
+from dejima.engine.interface import Step
+from dejima.engine.jobs import Apply, CaptureStep, Job, RunLargeStep, RunTrials, TrialJob
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.runtime.jobs import JobRunner
 from dejima.server.trial_worker.peer_side import ChannelToWorker, OnResult
 from dejima.server.workers.process import start_worker_process

@@ -8,11 +8,11 @@ from collections import deque
 from functools import partial
 from typing import Any
 
-from dejima.changes import WRITE, LockKey
-from dejima.database.jobs import CheckServer, RunTrials
-from dejima.database.managed import ManagedDatabase
-from dejima.database.postgresql.attachment import Attachment
-from dejima.database.postgresql.database import attach_database
+from dejima.backends.postgresql.attachment import Attachment
+from dejima.backends.postgresql.database import attach_database
+from dejima.engine.jobs import CheckServer, RunTrials
+from dejima.engine.reconfigurable_database import ManagedDatabase
+from dejima.model.changes import WRITE, LockKey
 from dejima.runtime.jobs import JobRunner
 from dejima.runtime.memory import compact_heap_when_idle, freeze_heap
 from dejima.server.logs import configure_logging

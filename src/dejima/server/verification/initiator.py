@@ -9,10 +9,10 @@ from time import monotonic
 from typing import Any
 
 from dejima.config.model import Group
-from dejima.database.comparison import TableComparison, TableReport
-from dejima.protocol.apply.barrier import SnapshotBarrier
+from dejima.engine.copies.comparison import TableComparison, TableReport
 from dejima.protocol.membership.groups import compute_fingerprint
 from dejima.protocol.messages import VerifyReply, VerifyRequest, VerifyState
+from dejima.protocol.sequencer.barrier import SnapshotBarrier
 from dejima.server.verification.responder import SILENCE_TIMEOUT_SECONDS
 
 RESEND_INTERVAL_SECONDS = 0.2

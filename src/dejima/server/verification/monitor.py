@@ -14,8 +14,8 @@ from pathlib import Path
 
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Group
-from dejima.database.interface import Database
-from dejima.database.managed import ManagedDatabase
+from dejima.engine.interface import Database
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.protocol.messages import Stage
 from dejima.protocol.peer import Peer
 from dejima.runtime.driver import Driver

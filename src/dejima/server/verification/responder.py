@@ -6,10 +6,10 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 
 from dejima.config.launch import PeerLaunch
-from dejima.database.managed import ManagedDatabase
-from dejima.database.scans import ScanError
-from dejima.protocol.apply.barrier import SnapshotBarrier
+from dejima.engine.copies.scans import ScanError
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.protocol.messages import VerifyReply, VerifyRequest, VerifyState
+from dejima.protocol.sequencer.barrier import SnapshotBarrier
 from dejima.server.verification.scanner import Scanner
 
 MAX_SESSION_COUNT = 4

@@ -13,9 +13,9 @@ from contextlib import ExitStack, closing, suppress
 from typing import Any
 
 from dejima.config.model import SharedTable
-from dejima.database.ranges import KeyRanges, RangeSummary, summarize_rows
-from dejima.database.read_snapshots import ReadSnapshot
-from dejima.database.scans import ScanError
+from dejima.engine.copies.range_digests import KeyRanges, RangeSummary, summarize_rows
+from dejima.engine.copies.read_snapshots import ReadSnapshot
+from dejima.engine.copies.scans import ScanError
 
 SCAN_NICENESS = 10
 

@@ -3,8 +3,8 @@
 from contextlib import suppress
 from pathlib import Path
 
+from dejima.backends.connect import get_sqlite_path
 from dejima.config.launch import PeerLaunch
-from dejima.database.connect import get_sqlite_path
 
 
 class StopStamp:

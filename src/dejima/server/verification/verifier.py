@@ -4,8 +4,8 @@ import asyncio
 
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Group
-from dejima.database.comparison import TableReport
-from dejima.database.managed import ManagedDatabase
+from dejima.engine.copies.comparison import TableReport
+from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.protocol.membership.proposal import Proposal
 from dejima.protocol.messages import VerifyRequest
 from dejima.protocol.peer import Peer

@@ -5,10 +5,10 @@ Whatever a SQL session derives from its client's values is pickled, because msgp
 
 from msgspec import Struct
 
-from dejima.api.http.exchange import Request
-from dejima.api.queries import QueryCounts
 from dejima.config.launch import PeerLaunch
-from dejima.transactions import Outcome, TransactionRequest
+from dejima.frontends.http.exchange import Request
+from dejima.frontends.queries import QueryCounts
+from dejima.model.transactions import Outcome, TransactionRequest
 
 
 class _Message(Struct, array_like=True, gc=False):

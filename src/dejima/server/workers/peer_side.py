@@ -12,8 +12,9 @@ from typing import Any
 
 from msgspec import msgpack
 
-from dejima.api.http.exchange import Responder, ResponseStream
-from dejima.api.server import ClientApis
+from dejima.frontends.http.exchange import Responder, ResponseStream
+from dejima.frontends.server import ClientApis
+from dejima.model.transactions import Outcome
 from dejima.server.service import RunningPeer
 from dejima.server.workers import messages
 from dejima.server.workers.channel import Channel
@@ -30,7 +31,6 @@ from dejima.server.workers.messages import (
     WriteOutcome,
 )
 from dejima.server.workers.shared_memory import SharedCounters
-from dejima.transactions import Outcome
 
 STREAM_WINDOW_BYTES = 64 << 10
 WATCHDOG_INTERVAL_SECONDS = 1.0

@@ -9,11 +9,11 @@ from contextlib import closing
 from functools import partial
 from typing import Protocol, cast
 
-from dejima.api import limits
-from dejima.api.certificate import copy_client_key
-from dejima.api.server import ClientApis
 from dejima.config.launch import PeerLaunch
 from dejima.errors import DejimaError
+from dejima.frontends import limits
+from dejima.frontends.certificate import copy_client_key
+from dejima.frontends.server import ClientApis
 from dejima.runtime.driver import Driver
 from dejima.server.reloads import Activation
 from dejima.server.service import RunningPeer

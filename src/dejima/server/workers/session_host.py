@@ -6,12 +6,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from dejima.database import waiting
-from dejima.database.interface import Commit, OpenCommit, Trial, TrialRequest
-from dejima.database.postgresql.database import PostgresqlDatabase
-from dejima.database.postgresql.store import Statement
+from dejima.backends.postgresql.apply.store import Statement
+from dejima.backends.postgresql.database import PostgresqlDatabase
+from dejima.engine import waiting
+from dejima.engine.interface import Commit, OpenCommit, Trial, TrialRequest
+from dejima.model.transactions import Refusal
 from dejima.server.workers.peer_side import ChannelToWorker
-from dejima.transactions import Refusal
 
 
 class WorkerSessionHost:

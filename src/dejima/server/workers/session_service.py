@@ -8,16 +8,16 @@ from contextlib import suppress
 from itertools import count
 from typing import TYPE_CHECKING
 
-from dejima.changes import LockSet
-from dejima.database.postgresql.database import PostgresqlDatabase, attach_database
-from dejima.database.postgresql.sessions.database import SessionDatabase
+from dejima.backends.postgresql.database import PostgresqlDatabase, attach_database
+from dejima.backends.postgresql.sessions.database import SessionDatabase
 from dejima.errors import DatabaseUnavailableError, DejimaError
+from dejima.model.changes import LockSet
+from dejima.model.transactions import Outcome, Refusal
 from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.runtime.lanes import run_in_lane
 from dejima.runtime.memory import freeze_heap
 from dejima.runtime.service import IMMEDIATE_GRANT
 from dejima.server.workers import messages
-from dejima.transactions import Outcome, Refusal
 
 if TYPE_CHECKING:
     from dejima.server.workers.worker_side import Worker

@@ -13,14 +13,15 @@ from typing import TYPE_CHECKING, Any
 
 from msgspec import msgpack
 
-from dejima.api.context import DataContext, RelayContext
-from dejima.api.http.connection import HttpConnection
-from dejima.api.http.exchange import Request, Responder
-from dejima.api.http.router import Route, Router
-from dejima.api.limits import MAX_CONNECTION_COUNT
-from dejima.api.listener import Listener
-from dejima.database.interface import Reader
+from dejima.engine.interface import Reader
 from dejima.errors import ConfigurationError
+from dejima.frontends.context import DataContext, RelayContext
+from dejima.frontends.http.connection import HttpConnection
+from dejima.frontends.http.exchange import Request, Responder
+from dejima.frontends.http.router import Route, Router
+from dejima.frontends.limits import MAX_CONNECTION_COUNT
+from dejima.frontends.listener import Listener
+from dejima.model.transactions import Refusal, RefusalError, StatementResult, Status, TransactionRequest
 from dejima.protocol.interface import ReplyCallback
 from dejima.server.logs import configure_logging
 from dejima.server.partial_copies import find_partial_read_refusal
@@ -29,7 +30,6 @@ from dejima.server.workers.acceptor import BalancingAcceptor
 from dejima.server.workers.channel import Channel
 from dejima.server.workers.messages import MessageToWorker, Write, WriteOutcome
 from dejima.server.workers.shared_memory import SharedCounters
-from dejima.transactions import Refusal, RefusalError, StatementResult, Status, TransactionRequest
 
 if TYPE_CHECKING:
     from dejima.server.workers.session_service import WorkerSessionService
@@ -84,7 +84,7 @@ class Worker(Channel):
         tasks: list[asyncio.Task[Any]] = [asyncio.create_task(self._draining.wait())]
         acceptors = []
         if self._sessions is not None:
-            from dejima.api.postgres.server import SqlServer
+            from dejima.frontends.pgwire.server import SqlServer
 
             counts = self.counters.sql_connection_counts
             server = SqlServer(context, RelayContext(self._sessions, context.queries, lambda *_: None))

@@ -1,6 +1,6 @@
 """The closed list of operators. Each is defined only where SQLite and PostgreSQL agree on its result.
 
-tests/database/test_expressions.py compares them with both databases.
+tests/engine/test_expressions.py compares them with both databases.
 """
 
 import math

@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
-from dejima.changes import Row
+from dejima.model.changes import Row
 from dejima.sql.expressions.operators import (
     BINARY_OPERATORS,
     UNARY_OPERATORS,

@@ -1,0 +1,82 @@
+# Journal
+
+One file per design decision: the problem, each option with its numbers, and the wrong guesses. [bugs/](bugs) has one file per bug.
+
+- [Quiescence and agreement from one checksum](agreement-without-digests.md)
+- [Amendments and origins](amendments.md)
+- [The highest rates on one machine, and restarts with many keys](chain-rates.md)
+- [One feed event per transaction](change-feed-cursors.md)
+- [Locks of claims and of large transactions](claim-and-range-locks.md)
+- [Memory, descriptors and credentials of connections](client-resources.md)
+- [One attempt for writes that arrive together](coalescing.md)
+- [One Paxos instance per attempt, not one log per coordinator](commit-per-attempt.md)
+- [Recovery mechanisms that caused the overload they reacted to](congestion.md)
+- [Database work as jobs](database-jobs.md)
+- [Datalog putbacks run as index nested loops over single-table lookups](datalog-evaluation.md)
+- [Earlier figures](earlier-figures.md)
+- [CPU time of trials and applies on SQLite](engine-cpu.md)
+- [Evaluating expressions](expressions.md)
+- [Refusing the writes of a hot row within a second](failure-latency.md)
+- [Migrations of frameworks under load](framework-migrations.md)
+- [`gimlet` on 76 machines: HTTP workers, full size and 30 minutes](full-size.md)
+- [What a hint says](hints.md)
+- [Checking the promises from outside](history-checker.md)
+- [HTTP workers and the cost of a write at its origin](http-workers.md)
+- [Intermittent test failures](intermittent-failures.md)
+- [Views over key joins](key-joins.md)
+- [Putbacks and private data](key-updates.md)
+- [Large transactions as commuting trials](large-transactions.md)
+- [Leads](leads.md)
+- [Which syncs a commit pays for, and who waits for them](log-syncs.md)
+- [Measurements on one machine](measurements.md)
+- [Model checking the protocol as built](model-checking.md)
+- [Native sessions on PostgreSQL](native-sessions.md)
+- [An alliance written from the manual](new-user-alliance.md)
+- [Notifications of a trial](notifications.md)
+- [Ordered claims in one trial](ordered-claims.md)
+- [Which timestamp to propose](ordering-waits.md)
+- [Changes that bypass the guards](outside-changes.md)
+- [The package layout](package-layout.md)
+- [Pipelining without a dependency in the commit protocol](pipelining.md)
+- [The join order of apply on PostgreSQL](postgresql-apply-plan.md)
+- [Capturing row operations in PostgreSQL](postgresql-capture.md)
+- [Sharing PostgreSQL round trips between steps](postgresql-interleaving.md)
+- [The p99 of `gimlet` on PostgreSQL](postgresql-latency.md)
+- [Round trips to PostgreSQL](postgresql-round-trips.md)
+- [Letting PostgreSQL check the peer's inferences](postgresql-server-checks.md)
+- [Throughput of PostgreSQL members](postgresql-throughput.md)
+- [Power loss with preallocated and recycled log segments](power-loss.md)
+- [Delegated updates are terms, not SQL](prediction-terms.md)
+- [Many nodes on few cores](process-layout.md)
+- [The production profile](production-profile.md)
+- [Proving putbacks](proving-putbacks.md)
+- [Publishing alliance.toml](publishing.md)
+- [A switch is an ordinary attempt](reconfiguration.md)
+- [Hot rows after an outage](recovery-after-an-outage.md)
+- [Rows that reference each other](reference-cycles.md)
+- [Repairing rows before a group starts](repair-before-start.md)
+- [Resident memory of an idle peer](resident-memory.md)
+- [Positions after a resynchronization](resynchronized-positions.md)
+- [Retention by age](retention.md)
+- [Batches whose changes return to their origin](returned-changes.md)
+- [Review of the restored checks](review-of-checks.md)
+- [What the correctness fixes cost](safeguard-costs.md)
+- [Scaling to 1,000 machines](scaling-machines.md)
+- [What the simulator found](simulation-findings.md)
+- [Timestamp agreement or one replicated log](single-log.md)
+- [What makes an event-loop pass slow](slow-passes.md)
+- [One SQL front end](sql-front-end.md)
+- [Continuing a SQL connection without an event-loop pass](sql-port-scheduling.md)
+- [The SQL port in worker processes](sql-workers.md)
+- [SQLite checkpoints off the event loop](sqlite-checkpoints.md)
+- [What other connections can do to a SQLite member](sqlite-direct-connections.md)
+- [Interactive transactions on SQLite's only writer](sqlite-sessions.md)
+- [Comparing timestamps and decimals on SQLite](sqlite-value-comparisons.md)
+- [Standbys](standbys.md)
+- [Timelines](timelines.md)
+- [Trials in worker processes](trial-worker.md)
+- [Unmanaged tables and prepared transactions](unmanaged-tables.md)
+- [Verifying copies while writes continue](verify-at-one-timestamp.md)
+- [Views whose cost grew with the table](view-maintenance.md)
+- [Who vouches for a starting peer](vouching.md)
+- [When a witness is ready](witness-readiness.md)

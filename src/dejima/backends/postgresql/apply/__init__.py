@@ -1,0 +1,1 @@
+"""Applies decided commits, and stores their positions and results."""

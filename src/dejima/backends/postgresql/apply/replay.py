@@ -1,0 +1,287 @@
+"""Turns captured row operations into a few set-based statements.
+
+Operations on one row merge into its net change, so no statement names a row twice. An update that changes the
+input of a unique index is not merged: it runs alone, after all earlier operations on its table.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from functools import lru_cache, partial
+from graphlib import CycleError, TopologicalSorter
+from operator import ne
+from typing import Any
+
+from msgspec import json
+
+from dejima.backends.postgresql.apply.sequences import SEQUENCE_TABLE
+from dejima.backends.postgresql.catalog.tables import StoredTable
+from dejima.backends.postgresql.schema.indexes import INDEX_TABLE
+from dejima.backends.postgresql.trials.notifications import build_send_statement
+from dejima.backends.postgresql.values import get_column_type
+from dejima.config.model import ColumnType
+from dejima.engine.refusals import MAX_RESULT_BYTES
+from dejima.rules.locks.schema import TableSchema
+from dejima.rules.rows import build_getter
+from dejima.sql.catalog import NOTIFICATION_TABLE
+from dejima.sql.text import quote_name, quote_names
+
+ROW_COUNT_MISMATCH = "22012"
+"""The SQLSTATE of a statement that does not find all of its rows: it divides by zero to stop the commit."""
+
+_MAX_SINGLE_ROW_COUNT = 2
+
+ReplayStatement = tuple[str, bytes]
+"""SQL, and its parameter: a JSON array with the concatenated images of each row."""
+_Image = Sequence[Any]
+_CHANGES = "jsonb_array_elements($1) AS change (images)"
+_IS_LOCATED = "target.ctid = located.ctid AND target.tableoid = located.tableoid"
+
+
+def _cast_text(text: str, cast_type: str) -> str:
+    """Return the value whose output is the SQL expression `text`."""
+    if cast_type == "bytea":
+        return f"decode({text}, 'base64')"
+    if cast_type == "xml":  # The output of this type omits one leading line feed.
+        text = f"regexp_replace({text}, '^\\n', '\\&\\&')"
+    return f"({text})::{cast_type}"
+
+
+def _check_row_count(sql: str, expected_count: str) -> str:
+    return f"WITH changed AS ({sql} RETURNING 1) SELECT 1 / (count(*) = {expected_count})::int FROM changed"
+
+
+class _TableWriter:
+    """Builds the statements of one table.
+
+    With `is_single`, the parameter is the images of one row. Such a statement has no join, so the server
+    plans and starts it faster.
+    """
+
+    def __init__(self, table: StoredTable, *, is_single: bool) -> None:
+        self._table = table
+        self._is_single = is_single
+        self._columns = table.layout.columns
+        self._writable = [name for name, column in table.columns.items() if not column.is_generated]
+        self._assignable = [name for name in self._writable if table.columns[name].attidentity != "a"]
+        types = {name: get_column_type(column.type_oid) for name, column in table.columns.items()}
+        self._floats = [name for name in table.columns if types[name] is ColumnType.FLOAT]
+        values = ", ".join(map(self._format_value, self._writable))
+        self.insert_sql = (
+            f"INSERT INTO {table.sql_name} ({quote_names(self._writable)}) OVERRIDING SYSTEM VALUE "
+            + (f"VALUES ({values})" if is_single else f"SELECT {values} FROM {_CHANGES}")
+        )
+        self.delete_sql = self._complete_write(f"DELETE FROM {table.sql_name} AS target", "USING")
+        self.get_update_sql = lru_cache(256)(self._build_update_sql)
+
+    def _format_value(self, name: str, offset: int = 0) -> str:
+        images = "$1::jsonb" if self._is_single else "change.images"
+        return _cast_text(
+            f"{images}->>{offset + self._columns.index(name)}", self._table.columns[name].cast_type
+        )
+
+    def _build_update_sql(self, is_changed: tuple[bool, ...]) -> str | None:
+        """Return None if no UPDATE can make the change. Floats are always assigned, because -0.0 == 0.0."""
+        changed = {name for name, flag in zip(self._columns, is_changed, strict=True) if flag}
+        if changed.intersection(self._writable).difference(self._assignable) or not self._assignable:
+            return None
+        assigned = [name for name in self._assignable if name in changed or name in self._floats]
+        assignments = ", ".join(
+            f"{quote_name(name)} = {self._format_value(name, len(self._columns))}"
+            for name in assigned or self._assignable[-1:]
+        )
+        return self._complete_write(f"UPDATE {self._table.sql_name} AS target SET {assignments}", "FROM")
+
+    def _complete_write(self, head: str, keyword: str) -> str:
+        """Locate each of several rows in a subquery, which fixes the join order.
+
+        A vacuum after a rolled-back trial can record zero rows. A plain join then scans the table as its
+        outer side, and compares every row with every change.
+        """
+        table = self._table
+        key_condition = " AND ".join(
+            f"target.{quote_name(name)} = {self._format_value(name)}" for name in table.layout.identity
+        )
+        if self._is_single:
+            return _check_row_count(f"{head} WHERE {key_condition}", "1")
+        row_query = f"SELECT tableoid, ctid FROM {table.sql_name} AS target WHERE {key_condition} LIMIT 1"
+        condition = f"{_IS_LOCATED} AND {key_condition}" if table.is_partitioned else _IS_LOCATED
+        sql = f"{head} {keyword} {_CHANGES}, LATERAL ({row_query}) AS located WHERE {condition}"
+        return _check_row_count(sql, "jsonb_array_length($1)")
+
+    def build_keyless_delete_sql(self, indexed_columns: Sequence[str], are_null: Sequence[bool]) -> str:
+        """Delete rows by their text in one scan. `are_null` says which `indexed_columns` are NULL in all."""
+        table = self._table
+        conditions = [
+            f"target.{quote_name(name)} "
+            + ("IS NULL" if is_null else f"= ANY (ARRAY(SELECT {self._format_value(name)} FROM {_CHANGES}))")
+            for name, is_null in zip(indexed_columns, are_null, strict=True)
+        ]
+        stored_text = f"ROW({', '.join(f'target.{quote_name(name)}' for name in table.columns)})::text"
+        sql = f"""DELETE FROM {table.sql_name} AS target USING (
+            WITH counts AS MATERIALIZED (
+                SELECT jsonb_object_agg(row_text, count) FROM (
+                    SELECT ROW({", ".join(map(self._format_value, table.columns))})::text AS row_text,
+                        count(*)
+                    FROM {_CHANGES} GROUP BY 1) AS changes)
+            SELECT tableoid, ctid,
+                row_number() OVER (PARTITION BY {stored_text})
+                    <= ((TABLE counts)->{stored_text})::int AS is_deleted
+            FROM {table.sql_name} AS target
+            WHERE {" AND ".join([*conditions, "(TABLE counts) ?"])} {stored_text}
+        ) AS located WHERE {_IS_LOCATED} AND located.is_deleted"""
+        return _check_row_count(sql, "jsonb_array_length($1)")
+
+    def encode_rows(self, rows: list[_Image]) -> list[bytes]:
+        """Return one parameter, or several if `rows` could exceed the size limit of jsonb."""
+        if self._floats:  # JSON has no infinity, and jsonb no negative zero.
+            rows = [[repr(value) if type(value) is float else value for value in row] for row in rows]
+        if self._is_single:
+            return list(map(json.encode, rows))
+        encoded, middle = json.encode(rows), len(rows) // 2
+        if len(encoded) <= MAX_RESULT_BYTES or not middle:
+            return [encoded]
+        return self.encode_rows(rows[:middle]) + self.encode_rows(rows[middle:])
+
+    def list_statements(self, rows_by_sql: Mapping[str, list[_Image]]) -> list[ReplayStatement]:
+        return [(sql, part) for sql, rows in rows_by_sql.items() if rows for part in self.encode_rows(rows)]
+
+
+class _KeylessTablePlanner:
+    """Treats the table as a multiset, whose net change is deletions followed by insertions."""
+
+    def __init__(self, table: StoredTable) -> None:
+        first_columns = {
+            name: None
+            for index in table.definition.indexes
+            if (name := index.columns[0])
+            and not index.where_sql
+            and " USING btree " in (index.sql or "")
+            and not table.columns[name].cast_type.endswith("[]")
+        }
+        self._width = len(table.columns)
+        self._get_indexed_values = build_getter(table.layout.columns, first_columns)
+        self._writer = _TableWriter(table, is_single=False)
+        self._get_delete_sql = lru_cache(256)(
+            partial(self._writer.build_keyless_delete_sql, list(first_columns))
+        )
+
+    def add_statements(self, operations: Sequence[Any], statements: list[ReplayStatement]) -> None:
+        inserted: dict[str, list[_Image]] = {}
+        rows_by_sql: dict[str, list[_Image]] = {}
+        for _, old, new in operations:
+            if old and (equal_rows := inserted.get(repr(tuple(old[: self._width])))):
+                equal_rows.pop()
+            elif old:
+                sql = self._get_delete_sql(tuple(value is None for value in self._get_indexed_values(old)))
+                rows_by_sql.setdefault(sql, []).append(old)
+            if new:
+                inserted.setdefault(repr(tuple(new[: self._width])), []).append(new)
+        rows_by_sql[self._writer.insert_sql] = [row for rows in inserted.values() for row in rows]
+        statements += self._writer.list_statements(rows_by_sql)
+
+
+class _TablePlanner:
+    def __init__(self, table: StoredTable) -> None:
+        columns = table.layout.columns
+        schema = TableSchema(table.definition, columns, "postgres")
+        unique_inputs = {name for index in schema.unique_indexes for name in schema.list_index_inputs(index)}
+        self._get_unique_inputs = build_getter(columns, unique_inputs)
+        self._get_identity = build_getter(columns, table.layout.identity)
+        self._writers = {is_single: _TableWriter(table, is_single=is_single) for is_single in (False, True)}
+
+    def add_statements(self, operations: Sequence[Any], statements: list[ReplayStatement]) -> None:
+        changes: list[list[Any]] = []
+        live_changes: dict[object, list[Any]] = {}
+        for _, old, new in operations:
+            if old is not None and not self._can_merge(old, new):
+                self._add_independent_changes(changes, statements)
+                self._add_independent_changes([(old, new)], statements)
+                changes, live_changes = [], {}
+                continue
+            change = None if old is None else live_changes.pop(tuple(self._get_identity(old)), None)
+            if change is None:
+                changes.append(change := [old, new])
+            change[1] = new
+            if new is not None:
+                live_changes[tuple(self._get_identity(new))] = change
+        self._add_independent_changes(changes, statements)
+
+    def _can_merge(self, old: Any, new: Any) -> bool:
+        """`ne` finds a NaN different from itself, so a key with one is never merged."""
+        get_inputs = self._get_unique_inputs
+        return not any(map(ne, get_inputs(old), get_inputs(new or old)))
+
+    def _add_independent_changes(self, changes: Sequence[Any], statements: list[ReplayStatement]) -> None:
+        """Deletions run first, because they release the unique values that insertions may claim."""
+        writer = self._writers[len(changes) <= _MAX_SINGLE_ROW_COUNT]
+        rows_by_sql: dict[str, list[_Image]] = {writer.delete_sql: []}
+        for old, new in changes:
+            if old and new and (sql := writer.get_update_sql(tuple(map(ne, old, new)))):
+                rows_by_sql.setdefault(sql, []).append((*old, *new))
+                continue
+            if old:
+                rows_by_sql[writer.delete_sql].append(old)
+            if new:
+                rows_by_sql.setdefault(writer.insert_sql, []).append(new)
+        statements += writer.list_statements(rows_by_sql)
+
+
+class Replayer:
+    def __init__(self, tables: Mapping[str, StoredTable]) -> None:
+        self._planners = {
+            name: _TablePlanner(table) if table.layout.identity else _KeylessTablePlanner(table)
+            for name, table in tables.items()
+        }
+        self._reactive_tables = {
+            name for name, table in tables.items() if table.definition.triggers or table.has_deferrable_index
+        }
+        self._ranks = {name: rank for rank, name in enumerate(self._sort_parents_first(tables))}
+        referenced: dict[str, set[str]] = {name: set() for name in tables}
+        for key in (key for table in tables.values() for key in table.definition.foreign_keys):
+            referenced.get(key.parent_table, set()).update(key.parent_columns)
+        for name, names in referenced.items():  # Replay changes such a column by a deletion and an insertion.
+            names.update(
+                [key for key, column in tables[name].columns.items() if names and column.attidentity == "a"]
+            )
+        self._reactive_tables.update(
+            name for name in tables if referenced[name] and not tables[name].layout.identity
+        )
+        self._referenced_key_getters = {
+            name: build_getter(tables[name].layout.columns, names)
+            for name, names in referenced.items()
+            if names
+        }
+
+    def _sort_parents_first(self, tables: Mapping[str, StoredTable]) -> list[str]:
+        """Tables on a cycle of foreign keys have no such order, so they count as reactive."""
+        parents = {
+            name: [key.parent_table for key in table.definition.foreign_keys]
+            for name, table in tables.items()
+        }
+        while True:
+            try:
+                return list(TopologicalSorter(parents).static_order())
+            except CycleError as error:
+                self._reactive_tables.update(error.args[1])
+                parents |= {name: [] for name in error.args[1]}
+
+    def list_statements(self, operations: Iterable[Any]) -> list[ReplayStatement]:
+        operations_by_table: dict[str, list[Any]] = {}
+        for operation in operations:
+            operations_by_table.setdefault(operation[0], []).append(operation)
+        operations_by_table.pop(SEQUENCE_TABLE, None)
+        operations_by_table.pop(INDEX_TABLE, None)
+        notifications = operations_by_table.pop(NOTIFICATION_TABLE, None)
+        statements = [build_send_statement(notifications)] if notifications else []
+        for table in sorted(operations_by_table, key=self._ranks.__getitem__):
+            self._planners[table].add_statements(operations_by_table[table], statements)
+        return statements
+
+    def needs_replica_role(self, operations: Iterable[Any]) -> bool:
+        """Return whether a trigger or a foreign key could react to the statements of `operations`."""
+        for table, old, new in operations:
+            if table in self._reactive_tables:
+                return True
+            get_key = self._referenced_key_getters.get(table)
+            if get_key and old and (new is None or get_key(old) != get_key(new)):
+                return True
+        return False

@@ -1,0 +1,113 @@
+"""One table as the adapter stores and replays it, built from rows of the catalog queries."""
+
+import re
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from dejima.engine.backend import RowLayout
+from dejima.sql.catalog import Column, ForeignKey, Index, Table, Trigger
+from dejima.sql.text import quote_text
+
+_ACTIONS = {"a": "NO ACTION", "r": "RESTRICT", "c": "CASCADE", "n": "SET NULL", "d": "SET DEFAULT"}
+_ENUMERATION_PATTERN = re.compile(r"\(+(\w+|\"[^\"]+\")\)?(?:::text)? = ANY \(+ARRAY\[([^\]]*)\][):\w\[\]]*")
+_STRING_CAST_PATTERN = re.compile(r"('(?:[^']|'')*')::[\w .\"]+")
+
+
+class StoredTable:
+    def __init__(
+        self,
+        relation: Any,
+        columns: Sequence[Any],
+        indexes: Sequence[Any],
+        constraints: Sequence[Any],
+        triggers: Sequence[Trigger],
+        names_by_oid: Mapping[int, str],
+        *,
+        has_time_zone_check: bool = False,
+        has_local_time_check: bool = False,
+    ) -> None:
+        self.oid: int = relation.oid
+        self.name: str = relation.name
+        self.schema_name: str = relation.nspname
+        self.relation_name: str = relation.relname
+        self.sql_name: str = relation.sql_name
+        self.is_partitioned: bool = relation.relkind == "p"
+        self.columns = {column.attname: column for column in columns}
+        self.constraints = constraints
+        self.has_time_zone_check = has_time_zone_check
+        self.has_local_time_check = has_local_time_check
+        self.sequences: list[str] = [column.sequence_name for column in columns if column.sequence_name]
+        """The image of an inserted row ends with the last value of each. Other images have None there."""
+        self.has_deferrable_index = not all(index.indimmediate for index in indexes)
+        required = {column.attname for column in columns if column.attnotnull}
+        self.definition = Table(
+            self.name,
+            tuple(map(_describe_column, columns)),
+            next((tuple(index.columns) for index in indexes if index.is_primary), ()),
+            tuple(each for index in indexes for each in _describe_index(index, required)),
+            tuple(_describe_foreign_key(row, names_by_oid) for row in constraints if row.contype == "f"),
+            tuple(triggers),
+            tuple(_restore_in_list(row.check_sql) for row in constraints if row.contype == "c"),
+            has_deferrable_index=self.has_deferrable_index,
+            unvalidated_checks=tuple(
+                _restore_in_list(row.check_sql)
+                for row in constraints
+                if row.contype == "c" and not row.convalidated
+            ),
+        )
+        keys = (
+            tuple(index.columns)
+            for index in indexes
+            if index.indisunique
+            and index.indimmediate
+            and not index.where_sql
+            and required >= {*index.columns}
+        )
+        hidden_columns = (f"dejima sequence {index}" for index in range(len(self.sequences)))
+        self.layout = RowLayout((*self.columns, *hidden_columns), next(keys, ()))
+
+
+def _describe_column(row: Any) -> Column:
+    default_sql = f"nextval({quote_text(row.sequence_name)})" if row.attidentity else row.default_sql
+    return Column(
+        row.attname,
+        row.declared_type,
+        is_nullable=not row.attnotnull,
+        default_sql=None if row.is_generated else default_sql,
+        is_generated=row.is_generated,
+        collation=row.collation_name,
+        is_enum=row.is_enum,
+    )
+
+
+def _describe_index(row: Any, required: set[str]) -> list[Index]:
+    """Add a second, coarser index for a constraint under which rows can conflict without being equal."""
+    columns = tuple(row.columns)
+    indexes = [Index(row.name, columns, row.indisunique, row.where_sql, sql=row.sql)]
+    if row.is_nondeterministic:
+        exact = set()
+    elif row.indisexclusion:
+        exact = {name for name, operator in zip(columns, row.operators, strict=False) if operator == "="}
+    elif row.indnullsnotdistinct:
+        exact = required
+    else:
+        return indexes
+    coarse_columns = (*(name for name in columns if name in exact), None)
+    return [*indexes, Index(row.name, coarse_columns, is_unique=row.indisunique or row.indisexclusion)]
+
+
+def _describe_foreign_key(row: Any, names_by_oid: Mapping[int, str]) -> ForeignKey:
+    actions = _ACTIONS[row.confupdtype], _ACTIONS[row.confdeltype]
+    return ForeignKey(
+        tuple(row.columns),
+        names_by_oid.get(row.parent, ""),
+        tuple(row.parent_columns),
+        *actions,
+        row.convalidated,
+    )
+
+
+def _restore_in_list(check_sql: str) -> str:
+    """PostgreSQL stores `column IN (...)`, from which putbacks are derived, as `= ANY (ARRAY[...])`."""
+    match = _ENUMERATION_PATTERN.fullmatch(check_sql)
+    return "{} IN ({})".format(match[1], _STRING_CAST_PATTERN.sub(r"\1", match[2])) if match else check_sql

@@ -1,0 +1,1 @@
+"""Changes a member's schema: installation, migrations and the replay of direct DDL."""

@@ -1,0 +1,1 @@
+"""Runs trials in server transactions that are rolled back."""

@@ -1,0 +1,199 @@
+"""The connections on which trials run."""
+
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from contextvars import ContextVar
+from weakref import WeakSet
+
+from dejima.backends.postgresql.apply.store import PostgresqlStore, check_writer_session
+from dejima.backends.postgresql.attachment import Attachment
+from dejima.backends.postgresql.catalog.schema import MemberSchema
+from dejima.backends.postgresql.catalog.schema_monitor import SchemaMonitor
+from dejima.backends.postgresql.connection import Connection, build_call
+from dejima.backends.postgresql.reader import SharedViews
+from dejima.backends.postgresql.schema.installation import LOCK_HOLDER_SETTINGS
+from dejima.backends.postgresql.schema.triggers import CONFIRMATION_SECRET
+from dejima.backends.postgresql.statements import create_shared_view
+from dejima.backends.postgresql.trials.audit import Auditor
+from dejima.backends.postgresql.trials.capture import Capture
+from dejima.backends.postgresql.trials.notifications import build_notify_settings
+from dejima.backends.postgresql.trials.runner import TrialRunner, build_trial_settings
+from dejima.backends.postgresql.trials.transaction import TrialTransaction
+from dejima.engine.chunks.memory import MemoryBudget
+from dejima.errors import DatabaseUnavailableError, StorageError
+
+MAX_CONNECTION_COUNT = 4
+_PINNED_SETTINGS_SQL = (
+    "SELECT name, current_setting(name) FROM unnest('{search_path,TimeZone}'::text[]) AS name"
+)
+"""The compiled rules depend on these, so a later change of the server's defaults must not affect them."""
+
+_switches_role = ContextVar("switches_role", default=False)
+
+
+class RunnerPool:
+    """Opens a connection when all others are in use or lost."""
+
+    def __init__(
+        self,
+        url: str,
+        schema: MemberSchema,
+        store: PostgresqlStore,
+        max_changed_rows: int,
+        view_sql: str,
+        attachment: Attachment | None,
+    ) -> None:
+        """`view_sql` is the text of all shared views."""
+        self.shared_views: SharedViews = {}
+        self.auditor = Auditor(schema, self.shared_views)
+        self.auditor.refresh_code(store.connection)
+        if attachment is None:
+            function_names = self.auditor.list_reachable_functions(view_sql)
+            self.monitor = SchemaMonitor(store.connection, schema, function_names)
+            self.confirmation_secret = CONFIRMATION_SECRET
+        else:
+            self.monitor, self.confirmation_secret = attachment.monitor, attachment.confirmation_secret
+            self.auditor.initial_views = attachment.initial_views
+        self.on_open: Callable[[], None] = lambda: None
+        """Called when `runners` has gained a connection."""
+        self.runners: list[TrialRunner] = []
+        self._used_runners: set[TrialRunner] = set()
+        self._last_released_runner: TrialRunner | None = None
+        self._runners_without_views: WeakSet[TrialRunner] = WeakSet()
+        """A later connection opens under load, when defining hundreds of unused views would delay it."""
+        self._needs_views = False
+        self._view_type_oids: dict[str, list[int]] = {}
+        self._pinned_settings: dict[str, str] = dict(store.connection.fetch_rows(_PINNED_SETTINGS_SQL))
+        store.connection.change_settings(self._pinned_settings)
+        self._url = url
+        self._schema = schema
+        self._store = store
+        self._max_changed_rows = max_changed_rows
+        self.max_transaction_bytes = 0
+        """The backend sets it before the first connection opens."""
+
+    def create_capture(self, *, needs_confirmation: bool) -> Capture:
+        return Capture(
+            self._schema.tables,
+            self._view_type_oids,
+            self._max_changed_rows,
+            MemoryBudget(self.max_transaction_bytes),
+            self.confirmation_secret,
+            needs_confirmation=needs_confirmation,
+        )
+
+    def define_shared_view(
+        self, name: str, columns: list[str], select_sql: str, type_oids: list[int]
+    ) -> None:
+        for runner in self.runners:
+            create_shared_view(runner.connection, name, columns, select_sql)
+        self.shared_views[name], self._view_type_oids[name] = (columns, select_sql), type_oids
+
+    def acquire_runner(self) -> TrialRunner:
+        """Return the oldest unused runner, whose caches are the warmest."""
+        if not self._used_runners:
+            self._wait_for_last_rollback()
+        unused = [runner for runner in self.runners if runner not in self._used_runners]
+        switches_role = _switches_role.get()
+        suitable = [runner for runner in unused if runner.switches_role is switches_role]
+        if suitable or (unused and len(self.runners) >= MAX_CONNECTION_COUNT):
+            runner = (suitable or unused)[0]
+        else:
+            self.runners.append(runner := self._open_runner())
+            runner.switches_role = switches_role
+            self.on_open()
+            if self.shared_views:
+                self._runners_without_views.add(runner)
+        self._used_runners.add(runner)
+        if runner in self._runners_without_views and (self._needs_views or self.auditor.has_complex_code()):
+            with ExitStack() as cleanup:
+                cleanup.callback(self.release_runner, runner)
+                for name, definition in self.shared_views.items():
+                    create_shared_view(runner.connection, name, *definition)
+                self._runners_without_views.remove(runner)
+                cleanup.pop_all()
+        return runner
+
+    def _wait_for_last_rollback(self) -> None:
+        """Keep a trial from meeting the row locks of its predecessor on the other kind of connection."""
+        runner = self._last_released_runner
+        if runner is None or runner.switches_role is _switches_role.get() or runner.connection.is_closed():
+            return
+        self._used_runners.add(runner)
+        try:
+            with suppress(DatabaseUnavailableError):
+                runner.connection.finish_calls()
+        finally:
+            self.release_runner(runner)
+
+    @contextmanager
+    def expect_role_switch(self) -> Iterator[None]:
+        """Give the enclosed trials connections of their own, so that the others keep their cached plans."""
+        token = _switches_role.set(True)
+        try:
+            yield
+        finally:
+            _switches_role.reset(token)
+
+    def run_sentinel(self, min_time: float) -> None:
+        """Make `monitor` notice every change before `min_time`. A finished trial may already have."""
+        unused = (runner for runner in self.runners if runner not in self._used_runners)
+        if not any(runner.transaction.begin_time > min_time for runner in unused):
+            with self.use_connection() as connection:
+                connection.fetch_rows(self.monitor.sentinel_sql)
+
+    def try_table_locks(self, tables: Iterable[str]) -> bool:
+        """Take and release a writer's lock on `tables`. After True, `monitor` has noticed their changes."""
+        names = ", ".join(f"ONLY {self._schema.tables[name].sql_name}" for name in tables)
+        with suppress(StorageError), ExitStack() as cleanup:
+            cleanup.callback(self.release_runner, runner := self.acquire_runner())
+            sentinel_call = runner.connection.bind_values(self.monitor.sentinel_sql)
+            runner.transaction.queue_begin()
+            runner.connection.queue += [build_call(f"LOCK {names} IN ROW EXCLUSIVE MODE"), sentinel_call]
+            runner.connection.execute_queue()
+            return True
+        return False
+
+    def list_backend_pids(self) -> list[int]:
+        return [runner.connection.backend_pid for runner in self.runners]
+
+    def require_shared_views(self) -> bool:
+        """Define the views on each connection from now on. Return whether a used connection lacks them."""
+        self._needs_views = True
+        return any(runner in self._runners_without_views for runner in self._used_runners)
+
+    def release_runner(self, runner: TrialRunner) -> None:
+        if not runner.connection.is_closed():
+            with suppress(DatabaseUnavailableError):
+                runner.end_trial()
+                runner.connection.trim_commands()
+        self._used_runners.remove(runner)
+        self._last_released_runner = runner
+        if runner.connection.is_closed():
+            self.close_unused_runners()
+
+    @contextmanager
+    def use_connection(self) -> Iterator[Connection]:
+        runner = self.acquire_runner()
+        try:
+            yield runner.connection
+        finally:
+            self.release_runner(runner)
+
+    def _open_runner(self) -> TrialRunner:
+        settings = {**self._pinned_settings, **build_trial_settings(), **LOCK_HOLDER_SETTINGS}
+        settings |= build_notify_settings(settings["search_path"], calls_notify=self._schema.calls_notify)
+        connection = Connection(self._url, settings)
+        with ExitStack() as cleanup:
+            cleanup.callback(connection.close)
+            check_writer_session(connection, self._store.session_key)
+            cleanup.pop_all()
+        transaction = TrialTransaction(connection, self._store.replayer, self.monitor, self.auditor)
+        return TrialRunner(
+            connection, transaction, self.create_capture(needs_confirmation=False), self.auditor, self.monitor
+        )
+
+    def close_unused_runners(self) -> None:
+        for runner in [runner for runner in self.runners if runner not in self._used_runners]:
+            runner.connection.close()
+            self.runners.remove(runner)

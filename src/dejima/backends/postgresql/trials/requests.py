@@ -1,0 +1,169 @@
+"""Chooses how each trial of a job runs: on cached rows, interleaved with others, or alone."""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+
+from dejima.backends.postgresql.backend import PostgresqlBackend
+from dejima.backends.postgresql.catalog.tables import StoredTable
+from dejima.backends.postgresql.connection import Connection
+from dejima.backends.postgresql.errors import translate_error
+from dejima.backends.postgresql.trials.checked_copies import CheckedCopyRunner
+from dejima.backends.postgresql.trials.column_copies import CachedCopyRunner, has_repeated_rows
+from dejima.backends.postgresql.trials.pool import RunnerPool
+from dejima.backends.postgresql.trials.scheduling import StepScheduler
+from dejima.engine.claims import runner as claims
+from dejima.engine.claims.detection import iterate_claim_runners
+from dejima.engine.interface import Refused, Step, Trial, TrialRequest
+from dejima.engine.jobs import PARTITIONS_CHANGED
+from dejima.engine.refusals import StepError
+from dejima.engine.steps.column_copies import CopyPlan
+from dejima.engine.steps.execution import SqlExecutor
+from dejima.engine.steps.prediction import Predictor
+from dejima.engine.steps.runner import StepRunner
+from dejima.errors import StorageError
+from dejima.model.changes import LockSet
+from dejima.model.transactions import Status
+
+
+class RequestRunner:
+    def __init__(
+        self,
+        peer: str,
+        backend: PostgresqlBackend,
+        pool: RunnerPool,
+        runner: StepRunner,
+        executor: SqlExecutor,
+        predictor: Predictor,
+        tables: Mapping[str, StoredTable],
+    ) -> None:
+        self._peer, self._backend, self._pool = peer, backend, pool
+        self._runner, self._executor = runner, executor
+        self._scheduler = StepScheduler(backend, runner, executor)
+        self.copies = CachedCopyRunner(
+            runner, executor, predictor, tables, self._scheduler, pool.monitor.needs_server_write
+        )
+        self._checked_copies = CheckedCopyRunner(peer, self.copies, executor, backend, predictor)
+
+    def run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
+        """Try cached rows first, then one transaction for all remaining trials, and then one for each."""
+        self._check_unwritten_tables(requests)
+        plans = [list(map(self.copies.find_plan, request.steps)) for request in requests]
+        trials: dict[int, Trial] = {}
+        if copy_indexes := [index for index, each in enumerate(plans) if all(each)]:
+            steps = [step for index in copy_indexes for step in requests[index].steps]
+            self.copies.load_rows(steps, [plan for index in copy_indexes for plan in plans[index]])
+        for index in copy_indexes:
+            with suppress(StepError):
+                if trial := self.copies.run_trial(requests[index].steps, plans[index], requests[index].base):
+                    trials[index] = trial
+        for index, request in enumerate(requests):
+            is_open_batch = len(request.steps) > 1 and index not in trials
+            if is_open_batch and (trial := self._checked_copies.run_trial(request)):
+                trials[index] = trial
+        remaining = {index: each for index, each in enumerate(requests) if index not in trials}
+        switching = {
+            index: remaining.pop(index) for index in list(remaining) if self._may_switch_role(requests[index])
+        }
+        trials |= self._run_as_sql(remaining, plans)
+        if switching:
+            with self._pool.expect_role_switch():
+                trials |= self._run_as_sql(switching, plans)
+        return [trials[index] for index in range(len(requests))]
+
+    def _check_unwritten_tables(self, requests: Sequence[TrialRequest]) -> None:
+        """Find the direct changes of the tables that `requests` may change without a write at the server."""
+        steps = (step for request in requests for step in request.steps)
+        tables = {name for step in steps for name in self._iterate_unwritten_tables(step)}
+        if not (tables := tables & self._backend.layouts.keys()):
+            return
+        locked_tables = set()
+        if not self._pool.try_table_locks(tables):
+            locked_tables = {name for name in tables if not self._pool.try_table_locks([name])}
+        self.check_schema_if_noticed()
+        self._pool.monitor.locked_tables = self._pool.monitor.locked_tables - tables | locked_tables
+
+    def _iterate_unwritten_tables(self, step: Step) -> Iterator[str]:
+        yield from (operation[0] for operation in step.replay or ())
+        if plan := self.copies.find_candidate_plan(step):
+            yield plan.table
+
+    def check_schema_if_noticed(self) -> None:
+        """Raise `StepError` if the server has reported a change after which the peer must not write."""
+        if self._pool.monitor.needs_check():
+            try:
+                with self._pool.use_connection() as connection:
+                    self.check_schema(connection)
+            except StorageError as error:
+                raise translate_error(error, is_client_sql=False) from None
+            self._backend.check_writability()
+            if self._pool.monitor.has_unlogged_partitions:
+                message = "the peer is logging a direct change of partitions"
+                raise StepError(PARTITIONS_CHANGED, message, status=Status.UNAVAILABLE)
+
+    def check_schema(self, connection: Connection) -> None:
+        self._pool.monitor.check_schema(connection)
+        self.copies.remove_plans(self._pool.monitor.tables_with_new_checks)
+
+    def may_be_copy(self, step: Step) -> bool:
+        """Return whether `step` probably runs on a cached row, which costs less than sending it elsewhere."""
+        plan = self.copies.find_candidate_plan(step) if step.incoming else None
+        return plan is not None and not plan.view.reject_checks
+
+    def has_claim(self, steps: Sequence[Step]) -> bool:
+        """Return whether `steps` probably claim rows."""
+        return bool(self._executor.claims.key_names) and (
+            any("locked" in each.sql.lower() for step in steps for each in step.statements)
+            or any(iterate_claim_runners(steps, self._runner.views, self._executor))
+        )
+
+    def build_refused_trial(self, request: TrialRequest, error: StepError, locks: LockSet) -> Trial:
+        refusal = error.build_refusal(self._peer)
+        return Trial([Refused(refusal) for _ in request.steps], locks)
+
+    def end_trial(self, locks: LockSet) -> None:
+        self._backend.end_trial()
+        self._executor.add_intention_locks(locks)
+        for totals in self._runner.totals:
+            totals.follow_trial()
+
+    def _may_switch_role(self, request: TrialRequest) -> bool:
+        """Return whether a write of `request` probably follows a replay with triggers off."""
+        replays = (
+            step.replay for step in request.steps if step.replay and (step.incoming or step.statements)
+        )
+        return any(map(self._backend.store.replayer.needs_replica_role, (request.base, *replays)))
+
+    def _run_as_sql(
+        self, requests: Mapping[int, TrialRequest], plans: Sequence[Sequence[CopyPlan | None]]
+    ) -> dict[int, Trial]:
+        trials: dict[int, Trial] = {}
+        if len(requests) > 1:
+            self._wait_for_other_claims(requests.values())
+            trials = self._scheduler.run_independent_trials(
+                {index: each for index, each in requests.items() if not any(plans[index])}
+            )
+        return {
+            index: trials.get(index) or self._run_request(each, plans[index])
+            for index, each in requests.items()
+        }
+
+    def _wait_for_other_claims(self, requests: Iterable[TrialRequest]) -> None:
+        if self._executor.claims.pending_count and any(self.has_claim(each.steps) for each in requests):
+            self._executor.claims.wait_for_pending_claims()
+
+    def _run_request(self, request: TrialRequest, plans: Sequence[CopyPlan | None]) -> Trial:
+        locks = self._executor.locks = {}
+        claims.current_request.set(request)
+        if is_hot := has_repeated_rows(request.steps, plans):
+            self.copies.load_rows(request.steps, plans)
+        self._wait_for_other_claims([request])
+        try:
+            self._backend.begin_trial(request.base)
+            if request.steps[0].is_partial:
+                self._backend.get_runner().extend_timeout()
+            with self._executor.claims.isolate_request(request):
+                return Trial(self.copies.run_mixed_steps(request.steps, plans, request.base, is_hot), locks)
+        except StepError as error:
+            return self.build_refused_trial(request, error, locks)
+        finally:
+            self.end_trial(locks)

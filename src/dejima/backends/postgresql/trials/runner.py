@@ -1,0 +1,338 @@
+"""Runs the statements of one trial at a time on one connection."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager
+from typing import Any
+
+from psycopg import pq
+
+from dejima.backends.postgresql.catalog.schema_monitor import SchemaMonitor
+from dejima.backends.postgresql.connection import (
+    Call,
+    Command,
+    Connection,
+    RowCollector,
+    build_call,
+    build_settings_call,
+)
+from dejima.backends.postgresql.errors import ServerError, build_busy_error
+from dejima.backends.postgresql.schema.triggers import ANY_VIEW, CAPTURE_SETTINGS, VIEW_TARGET_SETTING
+from dejima.backends.postgresql.statements import Query
+from dejima.backends.postgresql.trials.audit import ACTIVITY_SQL, Auditor, AuditScope
+from dejima.backends.postgresql.trials.capture import Capture, Spill
+from dejima.backends.postgresql.trials.origin import SET_ORIGIN_SQL
+from dejima.backends.postgresql.trials.transaction import ROLLBACK, TrialTransaction
+from dejima.backends.postgresql.values import encode_parameters
+from dejima.engine import refusals
+from dejima.engine.backend import Operation
+from dejima.engine.chunks.memory import MemoryBudget
+from dejima.engine.interface import Step
+from dejima.engine.refusals import StepError
+from dejima.model.changes import Row
+
+QueryResult = tuple[Command, list[Row], int, list[Operation]]
+"""The command, its rows, its row count and its writes to shared tables."""
+
+LOCK_TIMEOUT_SECONDS = 0.003
+"""The protocol repeats a trial that is refused for a lock, so that it delays no other trial."""
+_LARGE_TIMEOUT_CALL = build_call("SET LOCAL statement_timeout = '120s'")
+_SECONDS_PER_CHANGED_ROW = 0.001
+"""In a large transaction, each row that a statement changes extends the statement's time limit by this."""
+_MIN_FINAL_COUNT = 3
+"""After this many similar steps in a row that it has ended, a statement is presumed to end the next."""
+_NON_FINAL_PENALTY_COUNT = 64
+"""It needs this many more after a step that it did not end, because a wrong presumption costs a replay."""
+_MAX_CONTEXT_COUNT = 64
+_RESET_CALLS = list(
+    map(
+        build_call,
+        ("CLOSE ALL", "RESET ROLE", "RESET ALL", "DISCARD SEQUENCES", "SELECT pg_advisory_unlock_all()"),
+    )
+)
+
+
+def build_trial_settings() -> Mapping[str, str]:
+    return {
+        **CAPTURE_SETTINGS,
+        VIEW_TARGET_SETTING: ANY_VIEW,
+        "enable_seqscan": "off",  # Rolled-back trials fill even a tiny table with dead rows.
+        "lock_timeout": f"{LOCK_TIMEOUT_SECONDS}s",
+        "max_parallel_workers_per_gather": "0",  # The audit does not see the scans of a worker.
+        "session_replication_role": "origin",
+        "statement_timeout": f"{refusals.STATEMENT_TIMEOUT_SECONDS}s",
+        "synchronous_commit": "off",
+    }
+
+
+def count_inputs(step: Step) -> int:
+    """Return the number of replayed operations, statements and incoming changes."""
+    input_count = len(step.replay or ()) + len(step.statements)
+    for _, changes in step.incoming:
+        input_count += len(changes)
+    return input_count
+
+
+class TrialState(ABC):
+    """The transaction in which the engine's statements run."""
+
+    def __init__(self, operations: list[Operation], savepoints: list[int], row_limit: int) -> None:
+        self.operations = operations
+        self.savepoints = savepoints
+        """The length of `operations` at each of the engine's savepoints."""
+        self.row_limit = row_limit
+        self.budget: MemoryBudget | None = None
+        """Of the operations of the running step."""
+        self.remaining_statement_count = 0
+        """The client statements that the step has yet to run. They must all see the same `now()`."""
+        self.origin_setting: bytes | None = None
+        """If not None, `SET_ORIGIN_SQL` with this parameter must precede each statement."""
+        self.last_query: Query | None = None
+        self._context = (0, 0)
+        """The number of inputs of the step, and of its statements so far."""
+
+    @abstractmethod
+    def execute_query(
+        self, query: Query, parameters: Any, collect_rows: RowCollector | None = None
+    ) -> QueryResult:
+        """Run `query` on the state after `operations`, and append its operations, even if it fails."""
+
+    @abstractmethod
+    def truncate_operations(self, operation_count: int) -> None:
+        """Undo all but the first `operation_count` operations, and recover from a failed statement."""
+
+    @abstractmethod
+    def hold_transaction(self) -> AbstractContextManager[None]:
+        """Run the block's queries alone in one server transaction. An error undoes their SET CONSTRAINTS."""
+
+    def execute_batch(self, queries: Sequence[tuple[Query, Any]]) -> list[list[Row]] | None:
+        """Return the rows of each query, in one round trip, or None if they must run one by one."""
+        return None
+
+    def begin_step(self, step: Step) -> None:
+        self.remaining_statement_count = len(step.statements)
+        self._context = count_inputs(step), 0
+
+    def end_step(self) -> None:
+        if self.last_query is not None:
+            counts = self.last_query.final_counts
+            counts[self._context] = counts.get(self._context, 0) + 1
+            if len(counts) > _MAX_CONTEXT_COUNT:
+                counts.clear()
+            self.last_query = None
+
+    def record_query(self, query: Query) -> bool:
+        """Return whether `query`, which the step runs next, is presumably its last statement."""
+        if self.last_query is not None and self._context in (counts := self.last_query.final_counts):
+            counts[self._context] = -_NON_FINAL_PENALTY_COUNT
+        self.last_query, self._context = query, (self._context[0], self._context[1] + 1)
+        return (
+            not self.remaining_statement_count
+            and query.final_counts.get(self._context, 0) >= _MIN_FINAL_COUNT
+        )
+
+
+class TrialRunner(TrialState):
+    def __init__(
+        self,
+        connection: Connection,
+        transaction: TrialTransaction,
+        capture: Capture,
+        auditor: Auditor,
+        monitor: SchemaMonitor,
+    ) -> None:
+        super().__init__(transaction.operations, transaction.savepoints, capture.max_changed_rows)
+        self.connection = connection
+        self.transaction = transaction
+        self.auditor = auditor
+        self.may_roll_back = False
+        """A presumably last statement may end the server's transaction. A later one would replay it."""
+        self.is_single_statement = False
+        self.switches_role = False
+        """See `RunnerPool.expect_role_switch`."""
+        self._monitor = monitor
+        self._capture = capture
+        capture.get_handler_functions = auditor.get_handler_functions
+        self._is_capturing = self._has_run_member_code = False
+        connection.libpq.notice_handler = self._handle_notice
+        connection.on_wait = self._cancel_if_over_limit
+
+    def _handle_notice(self, notice: pq.abc.PGresult) -> None:
+        if not (self._is_capturing and self._capture.handle_notice(notice)):
+            self._monitor.handle_notice(notice)
+
+    def extend_timeout(self) -> None:
+        """Until `end_trial`, let the time limit of a statement grow with the rows that it changes."""
+        self.transaction.first_calls = [_LARGE_TIMEOUT_CALL]
+
+    def spill_operations(self, spill: Spill) -> None:
+        """Until `end_trial`, let operations bypass `operations`. They cannot be undone or replayed."""
+        self._capture.spill, spill.operations = spill, self.operations
+
+    def _cancel_if_over_limit(self, elapsed_seconds: float) -> None:
+        capture = self._capture
+        if capture.is_over_limit or (
+            self.transaction.first_calls
+            and elapsed_seconds - refusals.STATEMENT_TIMEOUT_SECONDS
+            > capture.count_rows() * _SECONDS_PER_CHANGED_ROW
+        ):
+            self.connection.cancel_command()
+
+    def truncate_operations(self, operation_count: int) -> None:
+        self.transaction.truncate_operations(operation_count)
+
+    @contextmanager
+    def hold_transaction(self) -> Iterator[None]:
+        self.may_roll_back = False
+        try:
+            yield
+        except Exception:
+            self.transaction.queue_rollback()
+            raise
+
+    def end_step(self) -> None:
+        """The next step shares the server's transaction, but must not see the settings of this one."""
+        super().end_step()
+        if self._has_run_member_code and self.transaction.is_open:
+            self.connection.queue += [*_RESET_CALLS, build_settings_call(self.connection.settings)]
+        self._has_run_member_code = False
+
+    def end_trial(self) -> None:
+        self.operations.clear()
+        self.savepoints.clear()
+        self._capture.spill = self.budget = self.origin_setting = None
+        self.last_query, self.remaining_statement_count = None, 0
+        self.may_roll_back = self.is_single_statement = False
+        self.transaction.first_calls.clear()
+        self.transaction.queue_rollback()
+        if self.connection.queue:
+            self.connection.send_queue()
+
+    def execute_query(
+        self, query: Query, parameters: Any, collect_rows: RowCollector | None = None
+    ) -> QueryResult:
+        is_final = (self.is_single_statement or self.record_query(query)) and self.may_roll_back
+        is_final &= not self._has_run_member_code  # Replay would not restore its settings.
+        transaction, defers_replay = self.transaction, False
+        try:
+            call = self.prepare_call(query, parameters)
+            scope = self.auditor.get_scope(query, self.connection)
+            self.queue_claim_lock(query)
+            if scope:
+                result, is_final = self._execute_audited_call(call, collect_rows, scope), False
+            else:
+                if (sent_count := transaction.sent_count) < len(self.operations):
+                    defers_replay = query.is_independent_of(self.operations, sent_count)
+                result = self._execute_call(call, collect_rows, is_final, defers_replay)
+        except (ServerError, StepError) as error:
+            self._record_failure(error)
+            raise
+        if is_final:
+            transaction.record_rollback()
+        elif not defers_replay:
+            transaction.sent_count = len(self.operations)
+        return result
+
+    def execute_batch(self, queries: Sequence[tuple[Query, Any]]) -> list[list[Row]] | None:
+        try:
+            if any(self.auditor.get_scope(query, self.connection) for query, _ in queries):
+                return None
+            calls = [self.prepare_call(*each) for each in queries]
+            self.last_query = None
+            for query in {id(query): query for query, _ in queries}.values():
+                self.queue_claim_lock(query)
+            try:
+                self._queue_state()
+                self.connection.start_calls(calls)
+                results = [self.read_result(command, None, self) for command, _ in calls]
+            finally:
+                self.connection.finish_calls()
+            if any(view_writes for *_, view_writes in results):
+                raise refusals.build_view_write_error()
+        except (ServerError, StepError) as error:
+            self._record_failure(error)
+            raise
+        self.transaction.sent_count = len(self.operations)
+        return [rows for _, rows, _, _ in results]
+
+    def _record_failure(self, error: ServerError | StepError) -> None:
+        self.transaction.has_failed = True
+        if not isinstance(error, ServerError) or error.was_queued:
+            self.transaction.queue_rollback()  # The server's savepoints are unknown.
+
+    def prepare_call(self, query: Query, parameters: Any) -> Call:
+        type_oids, arguments = encode_parameters(query.keys, parameters)
+        return self.connection.get_command(query.sql, type_oids), arguments
+
+    def queue_claim_lock(self, query: Query) -> None:
+        """Call this after `Auditor.get_scope`."""
+        if query.claim_lock is not None:
+            self.transaction.queue_begin()
+            self.connection.queue.append(query.claim_lock.build_trial_call())
+
+    def prepare_origin_call(self, origin_setting: bytes) -> Call:
+        return self.connection.get_command(SET_ORIGIN_SQL), [origin_setting]
+
+    def _queue_state(self, defers_replay: bool = False) -> None:
+        if defers_replay:
+            self.transaction.queue_begin()
+        else:
+            self.transaction.queue_state()
+        if self.origin_setting is not None:
+            self.connection.queue.append(self.prepare_origin_call(self.origin_setting))
+
+    def _execute_call(
+        self, call: Call, collect_rows: RowCollector | None, rolls_back: bool, defers_replay: bool = False
+    ) -> QueryResult:
+        try:
+            self._queue_state(defers_replay)
+            self.connection.start_calls((call, ROLLBACK) if rolls_back else (call,))
+            return self.read_result(call[0], collect_rows, self)
+        finally:
+            self.connection.finish_calls()
+
+    def read_result(
+        self, command: Command, collect_rows: RowCollector | None, state: TrialState
+    ) -> QueryResult:
+        """Read the result of the next started call, and append its operations to those of `state`."""
+        capture = self._capture
+        capture.row_limit, self._is_capturing = state.row_limit, True
+        capture.budget = state.budget or MemoryBudget(capture.budget.max_bytes)
+        try:
+            rows, row_count = self.connection.read_rows(command, collect_rows)
+        except ServerError as error:
+            if error.is_early_cancellation:
+                raise build_busy_error(str(error)) from None
+            raise
+        finally:
+            self._is_capturing = False
+            view_writes = capture.move_operations(state.operations)
+        return command, rows, row_count, view_writes
+
+    def _execute_audited_call(
+        self, call: Call, collect_rows: RowCollector | None, scope: AuditScope
+    ) -> QueryResult:
+        """Let the server confirm the operations, and report what else the statement read and wrote."""
+        connection, capture, start = self.connection, self._capture, len(self.operations)
+        self.transaction.queue_state()
+        activity_before = connection.fetch_rows(ACTIVITY_SQL)
+        self._has_run_member_code = capture.needs_confirmation = True
+        try:
+            result = self._execute_call(call, collect_rows, rolls_back=False)
+            if len(self.operations) > start:
+                sql, arguments = capture.build_confirmation()
+                connection.queue.append(build_call(sql, *arguments))
+            self._is_capturing = True
+            activity_after = connection.fetch_rows(ACTIVITY_SQL)
+            self.operations[start:] = capture.take_confirmed_operations(is_whole_transaction=False)
+        except ServerError:
+            self.auditor.lock_tables(scope.reachable_tables)  # A failed transaction reports nothing.
+            raise
+        finally:
+            self._is_capturing = capture.needs_confirmation = False
+            capture.reset()
+        operations = self.operations[start:]
+        self.auditor.lock_tables(
+            self.auditor.check_activity(scope, activity_before, activity_after, operations)
+        )
+        return result

@@ -1,0 +1,99 @@
+"""Deletes old idempotency results and feed entries in bounded steps."""
+
+import logging
+import shutil
+from collections.abc import Callable
+from contextlib import AbstractContextManager, closing
+from itertools import takewhile
+from pathlib import Path
+
+import apsw
+from msgspec import msgpack
+
+from dejima.backends.sqlite.erasure import ValueEraser
+from dejima.config.model import Retention
+from dejima.engine.commits.feed import EXPIRED_ENTRY, MIN_EXPIRY_ROW_COUNT
+from dejima.engine.commits.metadata import RESULT_EXPIRY_TIME
+
+MIN_AVAILABLE_BYTES = 1 << 30
+MIN_FEED_SECONDS = 600
+"""The feed's retention while the database cannot grow by `MIN_AVAILABLE_BYTES`."""
+
+_RESULT_TIMES_SQL = "SELECT id, stored_at FROM dejima_results WHERE id > ? ORDER BY id LIMIT ?"
+_BATCH_TIMES_SQL = (
+    "SELECT position, applied_at FROM dejima_commits WHERE position > ? ORDER BY position LIMIT ?"
+)
+_DELETE_RESULTS_SQL = "DELETE FROM dejima_results WHERE id <= ?"
+_SET_EXPIRY_TIME_SQL = f"INSERT OR REPLACE INTO dejima_metadata VALUES ('{RESULT_EXPIRY_TIME}', ?)"
+_DELETE_FEED_SQL = """
+DELETE FROM dejima_commits WHERE position < :last;
+UPDATE dejima_commits SET commits = :entry, results = NULL WHERE position = :last"""
+_CLEAR_RESULTS_SQL = (
+    "UPDATE dejima_commits SET results = NULL WHERE position BETWEEN ? AND ? AND results NOTNULL"
+)
+
+
+logger = logging.getLogger(__name__)
+
+
+class RowExpiry:
+    """The newest expired batch keeps its row without contents, because it may hold the applied position."""
+
+    def __init__(self, connection: apsw.Connection) -> None:
+        self.new_result_count = 0
+        """Those stored since the last step, which deletes twice as many more so that it keeps up."""
+        self._connection = connection
+        self._eraser = ValueEraser(connection)
+        self._next_warning_time = 0.0
+        self._feed_position = self._results_position = 0
+        """The batches up to these positions have lost their feed entries and their results."""
+
+    def expire_rows(
+        self, now: float, retention: Retention, open_transaction: Callable[[], AbstractContextManager[None]]
+    ) -> bool:
+        """Take one step, and return whether it has reached its limit. All results must be indexed."""
+        max_count, self.new_result_count = MIN_EXPIRY_ROW_COUNT + 2 * self.new_result_count, 0
+        execute = self._connection.execute
+
+        def list_expired_keys(sql: str, last_key: int, seconds: int) -> list[int]:
+            with closing(execute(sql, (last_key, max_count))) as rows:
+                return [key for key, _ in takewhile(lambda row: row[1] < now - seconds, rows)]
+
+        result_ids = list_expired_keys(_RESULT_TIMES_SQL, 0, retention.result_seconds)
+        result_positions = list_expired_keys(
+            _BATCH_TIMES_SQL, self._results_position, retention.result_seconds
+        )
+        feed_seconds = self._limit_feed_retention(retention.feed_seconds, now)
+        feed_positions = list_expired_keys(_BATCH_TIMES_SQL, self._feed_position, feed_seconds)
+        sweep_number = now // retention.sweep_seconds
+        if not (result_ids or result_positions or feed_positions):
+            return self._eraser.erase_values(sweep_number, open_transaction)
+        with open_transaction():
+            if result_ids:
+                execute(_DELETE_RESULTS_SQL, (result_ids[-1],))
+                execute(_SET_EXPIRY_TIME_SQL, (msgpack.encode(now - retention.result_seconds),))
+            if feed_positions:
+                execute(_DELETE_FEED_SQL, {"last": feed_positions[-1], "entry": EXPIRED_ENTRY})
+            if result_positions:
+                execute(_CLEAR_RESULTS_SQL, (result_positions[0], result_positions[-1]))
+        self._feed_position = max(feed_positions, default=self._feed_position)
+        self._results_position = max(result_positions, default=self._results_position)
+        is_erasing = self._eraser.erase_values(sweep_number, open_transaction)  # It may need the freed pages.
+        return is_erasing or max_count in map(len, (result_ids, result_positions, feed_positions))
+
+    def _limit_feed_retention(self, feed_seconds: int, now: float) -> int:
+        if feed_seconds <= MIN_FEED_SECONDS or not self._lacks_space():
+            return feed_seconds
+        if now >= self._next_warning_time:
+            self._next_warning_time = now + MIN_FEED_SECONDS
+            cause = f"the database's disk has under {MIN_AVAILABLE_BYTES} available bytes; add space"
+            logger.warning("feed_retention_shortened", extra={"cause": cause})
+        return MIN_FEED_SECONDS
+
+    def _lacks_space(self) -> bool:
+        """A deletion frees pages within the file, which does not shrink."""
+        if not (file := self._connection.filename):
+            return False
+        pragma = self._connection.pragma
+        free_page_bytes: int = pragma("freelist_count") * pragma("page_size")
+        return shutil.disk_usage(Path(file).parent).free + free_page_bytes < MIN_AVAILABLE_BYTES

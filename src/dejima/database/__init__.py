@@ -1,1 +1,0 @@
-"""Database adapters: trial execution, view maintenance and apply."""

@@ -1,0 +1,1 @@
+"""The meaning of steps, views and putbacks, for every kind of database."""

@@ -1,0 +1,1 @@
+"""Runs and encodes large transactions in chunks."""

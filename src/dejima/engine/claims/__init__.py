@@ -1,0 +1,1 @@
+"""Runs claims, whose locks depend on the rows that they find."""

@@ -1,0 +1,326 @@
+"""Runs claims, whose locks depend on the rows that they find.
+
+A rolled-back trial holds no row lock in the database. SKIP LOCKED therefore filters out the keys that other
+transactions hold at the peer, and those that other trials have claimed but not yet locked.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
+from functools import cache
+from itertools import takewhile
+from time import monotonic
+from typing import Any, Generic, NamedTuple, TypeVar
+
+from msgspec import json
+
+from dejima.engine import waiting
+from dejima.engine.backend import Backend
+from dejima.engine.claims.range_changes import RangeTracker
+from dejima.engine.interface import Trial, TrialRequest
+from dejima.model.changes import LockKey, LockSet, Row
+from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER
+from dejima.rules.locks.conditions import get_parameter_key
+from dejima.rules.locks.statements import StatementPlan, format_key_parameter
+from dejima.sql.tree import exp
+
+T = TypeVar("T")
+
+_MAX_OFFSET = 16
+_MAX_UNFILTERED_KEY_COUNT, _MAX_REMEMBERED_KEY_COUNT = 32, 4096
+_OVERLAP_SECONDS = 60.0
+_PENDING_CHECK_SECONDS, _MAX_PENDING_SECONDS = 0.001, 0.05
+
+current_request: ContextVar[TrialRequest | None] = ContextVar("current_request", default=None)
+"""The request of the trial that runs in this greenlet."""
+
+
+class RunningClaim(NamedTuple):
+    """A row that an ordered claim of a running request has taken."""
+
+    request: TrialRequest
+    order_key: LockKey
+    old_image: Row
+    row_id: Row
+
+
+def _wait_briefly_while(is_blocked: Callable[[], bool]) -> None:
+    deadline = monotonic() + _MAX_PENDING_SECONDS
+    while is_blocked() and monotonic() < deadline:
+        waiting.sleep(_PENDING_CHECK_SECONDS)
+
+
+class ClaimRegistry:
+    """What the trials of the running `run_trials` calls have claimed. The protocol locks it afterwards."""
+
+    def __init__(self) -> None:
+        self.claimants: dict[LockKey, TrialRequest] = {}
+        self.ranges = RangeTracker()
+        self.needed_operations: dict[int, list[Any]] = {}
+        """By the `id` of each request that may ask for one, the base that its ordered claims need."""
+        self._isolated_requests: set[int] = set()
+        self._running_batches: list[Sequence[TrialRequest]] = []
+        self.running_claims: list[RunningClaim] = []
+        self.assumed_rows: dict[int, set[Row]] = {}
+        """`Trial.assumed_rows` by the `id` of a running request."""
+        self.pending_count = 0
+        """The number of claims that wait for the database, and whose rows are thus unknown."""
+        self.key_names: set[str] = set()
+        """The first component of each key that a compiled claim looks up in a request."""
+        self._excluded_keys: dict[tuple[int, str], list[LockKey]] = {}
+        """By the `id` of a request's `excluded_keys` and a name. It lasts until a batch begins or ends."""
+
+    def select_keys(self, keys: Iterable[LockKey]) -> set[LockKey]:
+        """Return those of `keys` that have one of `key_names`."""
+        names = self.key_names
+        return {key for key in keys if key[0] in names} if names else set()
+
+    def wait_for_pending_claims(self) -> None:
+        """Wait briefly for the claims on other connections, which a new one could otherwise repeat."""
+        _wait_briefly_while(lambda: self.pending_count > 0)
+
+    def run_batch(
+        self, requests: Sequence[TrialRequest], run_requests: Callable[[Sequence[TrialRequest]], list[Trial]]
+    ) -> list[Trial]:
+        """Return the trials of `run_requests`, which must set `current_request` for each."""
+        self._excluded_keys.clear()
+        token = current_request.set(None)
+        self._running_batches.append(requests)
+        try:
+            trials = run_requests(requests)
+            for request, trial in zip(requests, trials, strict=True) if self.assumed_rows else ():
+                trial.assumed_rows = self.assumed_rows.get(id(request), ())
+            for request, trial in zip(requests, trials, strict=True) if self.claimants else ():
+                trial.claimed_keys = [key for key, each in self.claimants.items() if each is request]
+            for trial in trials if self.key_names else ():
+                trial.changes_ordered_range = self.ranges.add_operations(trial.operations)
+            if assumed_rows := {row for trial in trials for row in trial.assumed_rows}:
+                _wait_briefly_while(lambda: self._has_earlier_claim(requests, assumed_rows))
+            return trials
+        finally:
+            self._running_batches = [each for each in self._running_batches if each is not requests]
+            current_request.reset(token)
+            self._excluded_keys.clear()
+            for request in requests if self.assumed_rows else ():
+                self.assumed_rows.pop(id(request), None)
+            if self.claimants or self.running_claims:
+                finished = set(map(id, requests))
+                self.running_claims = [each for each in self.running_claims if id(each[0]) not in finished]
+                self.claimants = {
+                    key: each for key, each in self.claimants.items() if id(each) not in finished
+                }
+
+    @contextmanager
+    def isolate_request(self, request: TrialRequest) -> Iterator[None]:
+        """Enclose a run of `request` in a transaction of its own, which replaces any earlier run."""
+        self.assumed_rows.pop(id(request), None)
+        self._isolated_requests.add(id(request))
+        try:
+            yield
+        finally:
+            self._isolated_requests.remove(id(request))
+
+    def list_running_claims(self, request: TrialRequest, order_key: LockKey) -> list[Row]:
+        """Return the rows that `request` leaves to other running ones. An isolated one ignores later ones."""
+        claims = [
+            each
+            for each in self.running_claims
+            if each.order_key == order_key and each.request is not request
+        ]
+        if claims and id(request) in self._isolated_requests:
+            requests = (each for batch in self._running_batches for each in batch)
+            earlier = set(map(id, takewhile(lambda each: each is not request, requests)))
+            claims = [each for each in claims if id(each.request) in earlier]
+        return [each.old_image for each in claims]
+
+    def _has_earlier_claim(self, requests: Sequence[TrialRequest], row_ids: set[Row]) -> bool:
+        """Return whether an earlier batch has claimed one of the rows. The protocol must lock it first."""
+        batches = takewhile(lambda each: each is not requests, self._running_batches)
+        earlier = {id(request) for batch in batches for request in batch}
+        return any(id(each.request) in earlier and each.row_id in row_ids for each in self.running_claims)
+
+    def list_excluded_keys(self, request: TrialRequest, name: str) -> list[LockKey]:
+        """Return the keys of the prefix `name` that `is_excluded` probably holds for."""
+        if (cache_key := (id(request.excluded_keys), name)) not in self._excluded_keys:
+            self._excluded_keys[cache_key] = [key for key in request.excluded_keys if key[0] == name]
+        keys = self._excluded_keys[cache_key]
+        if request.held_locks:
+            keys = [key for key in keys if key not in request.held_locks]
+        return keys + [key for key, each in self.claimants.items() if key[0] == name and each is not request]
+
+    def is_excluded(self, request: TrialRequest, key: LockKey) -> bool:
+        is_held_by_other = key in request.excluded_keys and key not in request.held_locks
+        return is_held_by_other or self.claimants.get(key, request) is not request
+
+
+class _ClaimedRanges:
+    """Remembers the range in which a row was claimed, so that other ranges' filters can omit its key."""
+
+    def __init__(self) -> None:
+        self._scopes: dict[LockKey, Row] = {}
+        self._overlap_time = -math.inf
+
+    def select_keys(self, keys: list[LockKey], scope: Row) -> list[LockKey]:
+        if len(keys) <= _MAX_UNFILTERED_KEY_COUNT or monotonic() < self._overlap_time + _OVERLAP_SECONDS:
+            return keys
+        return [key for key in keys if self._scopes.get(key, scope) == scope]
+
+    def record_keys(self, keys: list[LockKey], scope: Row, *, is_accepted: bool) -> None:
+        """A claim that is not accepted may have found the row of another range."""
+        if not is_accepted and any(self._scopes.get(key, scope) != scope for key in keys):
+            self._overlap_time = monotonic()
+        self._scopes.update(dict.fromkeys(keys, scope))
+        if len(self._scopes) > _MAX_REMEMBERED_KEY_COUNT:
+            self._scopes = dict(list(self._scopes.items())[-_MAX_REMEMBERED_KEY_COUNT // 2 :])
+
+
+class ClaimRunner(Generic[T]):
+    """Runs one statement. `prepare_sql` and `run_statement` are the backend's methods for its kind of SQL."""
+
+    def __init__(
+        self,
+        plan: StatementPlan,
+        backend: Backend,
+        registry: ClaimRegistry,
+        prepare_sql: Callable[[str], Any],
+        run_statement: Callable[[Any, Any], T],
+    ) -> None:
+        assert plan.claim
+        self._claim = claim = plan.claim
+        self._plan = plan
+        self._backend = backend
+        self._registry = registry
+        registry.key_names.add(claim.identity.name)
+        self._run_statement = run_statement
+        dialect = backend.catalog.dialect
+        self._get_statement = cache(
+            lambda offset: prepare_sql(claim.build_statement(plan.sql, dialect, offset))
+        )
+        self._get_key_query = cache(
+            lambda offset: backend.prepare_rule(claim.build_key_query(plan.sql, dialect, offset))
+        )
+        has_joined_rows = plan.unclaimed_plan.count_table_locks() > plan.claimed_plan.count_table_locks()
+        self._needs_key_query = has_joined_rows or not claim.is_written
+        """Otherwise the statement's row operations reveal the claimed keys."""
+        self._range_parameters = [get_parameter_key(node) for node in claim.select.find_all(exp.Placeholder)]
+        self._ranges = _ClaimedRanges()
+        self._running_counts: dict[Row, Counter[int]] = {}
+        """By the values of `_range_parameters` and the `id` of a request, the rows that are being claimed."""
+
+    def run_claim(self, parameters: Any, locks: LockSet, *, accepts_fewer: bool) -> T | None:
+        """Run and lock the statement. Return None, with no effect, if it must lock its range instead.
+
+        That is so if it finds fewer rows than its LIMIT, unless `accepts_fewer`.
+        """
+        request, limit = current_request.get(), self._claim.evaluate_limit(parameters)
+        if request is None or limit is None or (limit == math.inf and not accepts_fewer):
+            return None
+        parameters = add_named_parameters(parameters)
+        name = self._claim.identity.name
+        # A repeated trial must claim the same rows, because their changes have already been sent.
+        preferred_keys = request.claimed_keys if self._claim.select.args.get("order") else request.held_locks
+        if keys := [key for key in preferred_keys if key[0] == name]:
+            result, _ = self._try_claim(request, parameters | bind_filter(keys, True), locks, None, limit)
+            if result is not None:
+                return result
+        scope = tuple(parameters[name] for name in self._range_parameters)
+        rejected_keys: list[LockKey] = []
+        uses_offset = self._needs_key_query and limit < math.inf  # A write sees those of its transaction.
+        while True:
+            keys = (
+                self._ranges.select_keys(self._registry.list_excluded_keys(request, name), scope)
+                + rejected_keys
+            )
+            with self._reserve_rows(scope, request, int(limit) if uses_offset else 0) as offset:
+                result, claimed_keys = self._try_claim(
+                    request,
+                    parameters | bind_filter(keys, False),
+                    locks,
+                    offset,
+                    limit if offset or not accepts_fewer else 0,
+                )
+            self._ranges.record_keys(claimed_keys, scope, is_accepted=result is not None)
+            if result is not None:
+                return result
+            new_keys = {key for key in claimed_keys if self._registry.is_excluded(request, key)}.difference(
+                keys
+            )
+            if not (new_keys or offset):
+                return None
+            rejected_keys += new_keys
+            uses_offset &= bool(new_keys)
+
+    @contextmanager
+    def _reserve_rows(self, scope: Row, request: TrialRequest, row_count: int) -> Iterator[int]:
+        """Yield how many rows to leave to the unfinished claims of other trials in the same range."""
+        counts = self._running_counts.setdefault(scope, Counter())
+        offset = counts.total() - counts[id(request)]
+        counts[id(request)] += row_count
+        try:
+            yield min(offset, _MAX_OFFSET) if row_count else 0
+        finally:
+            counts[id(request)] -= row_count
+            if not counts.total():
+                self._running_counts.pop(scope, None)
+
+    def _try_claim(
+        self,
+        request: TrialRequest,
+        parameters: dict[str, Any],
+        locks: LockSet,
+        offset: int | None,
+        min_count: float,
+    ) -> tuple[T | None, list[LockKey]]:
+        """Return the result and the claimed keys. The result is None for too few keys or an excluded one."""
+        backend, table, columns = self._backend, self._claim.table, self._claim.identity.columns
+        if self._needs_key_query:
+            rows = [
+                row[-len(columns) :] for row in backend.fetch_rows(self._get_key_query(offset), parameters)
+            ]
+            keys = list(map(self._claim.encode_key, rows))
+            has_blob = any(type(value) is bytes for row in rows for value in row)  # JSON cannot hold it.
+            if has_blob or len(keys) < min_count or not self._register_keys(request, keys):
+                return None, keys
+            values = {
+                format_key_parameter(name): [row[index] for row in rows] for index, name in enumerate(columns)
+            }
+            self._plan.claimed_plan.add_locks(parameters | values, locks)
+            parameters |= bind_filter([("", *row) for row in rows], True)
+            return self._run_statement(self._get_statement(None), parameters), keys
+        start = len(backend.operations)
+        self._plan.unclaimed_plan.add_locks(parameters, locks)
+        backend.push_savepoint()
+        try:
+            result = self._run_statement(self._get_statement(offset), parameters)
+            images = (old for name, old, _ in backend.operations[start:] if old and name == table.name)
+            keys = [
+                self._claim.encode_key(tuple(old[table.image_indexes[name]] for name in columns))
+                for old in images
+            ]
+            if len(keys) >= min_count and self._register_keys(request, keys):
+                return result, keys
+            backend.rollback_to_savepoint()
+            return None, keys
+        finally:
+            backend.pop_savepoint()
+
+    def _register_keys(self, request: TrialRequest, keys: list[LockKey]) -> bool:
+        if any(self._registry.is_excluded(request, key) for key in keys):
+            return False
+        self._registry.claimants.update(dict.fromkeys(keys, request))
+        return True
+
+
+def add_named_parameters(parameters: Any) -> dict[Any, Any]:
+    """For `?N`, a lock plan has the key N - 1 and SQLite the name N."""
+    if isinstance(parameters, dict):
+        return parameters
+    return {key: value for index, value in enumerate(parameters) for key in (index, str(index + 1))}
+
+
+def bind_filter(keys: list[LockKey], is_included: bool) -> dict[str, Any]:
+    """Return the parameters with which a claim returns only, or never, the rows of `keys`."""
+    values = [key[1] if len(key) == 2 else key[1:] for key in keys]
+    return {KEYS_PARAMETER: json.encode(values).decode(), IS_INCLUDED_PARAMETER: is_included}

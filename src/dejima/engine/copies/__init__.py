@@ -1,0 +1,1 @@
+"""Scans, compares and transfers whole copies of tables."""

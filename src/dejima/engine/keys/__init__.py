@@ -1,0 +1,1 @@
+"""Follows a shared row through an update of its key."""

@@ -1,0 +1,442 @@
+"""A member's database whose shares and schema can change while the peer runs."""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext, suppress
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Protocol, Self, cast
+
+from msgspec.structs import replace
+
+from dejima.backends.connect import get_dialect
+from dejima.backends.postgresql.pinned_url import PinnedUrl
+from dejima.config.model import Alliance, PeerConfig, Retention
+from dejima.engine import jobs, waiting
+from dejima.engine.chunks.encoding import iterate_operations
+from dejima.engine.chunks.large_steps import capture_step, run_large_step
+from dejima.engine.copies.table_images import (
+    TableImage,
+    create_image,
+    decode_image,
+    install_image,
+    list_image_tables,
+)
+from dejima.engine.interface import (
+    Commit,
+    Database,
+    Operations,
+    Refused,
+    Step,
+    SupportsPreparedTransactions,
+    Trial,
+    apply_in_order,
+)
+from dejima.engine.migrations.sources import has_sources
+from dejima.engine.migrations.unlogged_tables import (
+    parse_unlogged_marker,
+    read_unlogged_tables,
+    update_unlogged_tables,
+)
+from dejima.engine.refusals import StepError
+from dejima.errors import ConfigurationError, DejimaError, StorageError
+from dejima.model.changes import LockSet
+from dejima.model.transactions import RefusalError, Statement
+from dejima.sql.catalog import KEPT_REASON, Table
+
+if TYPE_CHECKING:
+    from dejima.backends.postgresql.connection import Connection
+    from dejima.backends.postgresql.database import PostgresqlDatabase
+    from dejima.backends.sqlite.database import SqliteDatabase
+    from dejima.backends.sqlite.store import ScriptContextFactory
+
+
+def _describe_rules(alliance: Alliance, config: PeerConfig) -> object:
+    shares = {
+        (share.group, share.table): (share, repr(alliance.groups[share.group].tables[share.table]))
+        for share in config.shares
+    }
+    return shares, config.managed_tables, config.exempt_tables, config.function_tables
+
+
+class _SupportsTakeover(Protocol):
+    def has_current_schema(self) -> bool: ...
+
+    def take_over(self) -> bool: ...
+
+
+class ManagedDatabase:
+    """Runs the protocol's jobs on the current `adapter`. Implements `CommitStore` and `LockEstimator`."""
+
+    def __init__(
+        self, open_adapter: Callable[[Alliance, PeerConfig], Database], alliance: Alliance, config: PeerConfig
+    ) -> None:
+        self._open_adapter = open_adapter
+        self._alliance, self.config = alliance, config
+        self._retention = Retention.from_files(alliance.settings, config)
+        self._reservation: Connection | None = None
+        self.is_open = False
+        self.position = 0
+        """That of the last commit whose apply has finished."""
+        self.read_time: Callable[[], float] | None = None
+        """If set, commits are stored at this time instead of `Apply.now`. See `RetentionClock`."""
+        self.url = ""
+        """If set, the rows of the tables that become managed are logged."""
+        self.on_tables_logged: Callable[[], None] = lambda: None
+        self.on_schema_checked: Callable[[], None] = lambda: None
+        """Called within each job that may have accepted direct DDL."""
+        self.create_migration_context: Callable[[], AbstractContextManager[ScriptContextFactory | None]] = (
+            nullcontext
+        )
+        """Its result encloses each script, and may yield a `SqliteStore.create_script_context`."""
+        self.is_migrating = False
+        self.schema_position = 0
+        """No migration or table image follows this position."""
+
+    def open_handle(self) -> Self:
+        """Shares that do not compile are left out: the log decides which shares are in effect."""
+        try:
+            self._open(self._alliance, replace(self.config, keeps_managed_tables=True))
+        except ConfigurationError:
+            self._open_without_shares()
+        self.position = self.schema_position = self.get_applied_position()
+        return self
+
+    def has_current_schema(self) -> bool:
+        """Return whether a standby's rules were compiled for the schema that the database has now."""
+        return cast(_SupportsTakeover, self.adapter).has_current_schema()
+
+    def pin_url(self, url: str) -> str:
+        """Restrict a PostgreSQL `url` to the server of the last adapter, with the commits applied so far."""
+        if not url or get_dialect(url) == "sqlite":
+            return url
+        last_url = cast("PostgresqlDatabase", self.adapter).store.url
+        pinned_url = PinnedUrl.from_server(url, last_url.server, self.position)
+        pinned_url.start_time = last_url.start_time
+        return pinned_url
+
+    def take_over(self) -> Self:
+        """Like `open_handle`, but keep an adapter that a standby has opened, unless it is outdated."""
+        if not (self.is_open and cast(_SupportsTakeover, self.adapter).take_over()):
+            self.close()
+            return self.open_handle()
+        self.position = self.get_applied_position()
+        return self
+
+    def install_shares(self, alliance: Alliance, config: PeerConfig) -> None:
+        """Reopen with other rules, while no operations are pending. `ConfigurationError` leaves no shares."""
+        releases_tables = (
+            not config.keeps_managed_tables
+            and KEPT_REASON in self.adapter.get_catalog().management_reasons.values()
+        )
+        if releases_tables or _describe_rules(alliance, config) != _describe_rules(
+            self._alliance, self.config
+        ):
+            self.close()
+            try:
+                self._open(alliance, config)
+            except ConfigurationError:
+                self._open_without_shares()
+                raise
+
+    def run_job(self, job: jobs.Job) -> Any:
+        """Return the result that the type of `job` documents."""
+        match job:
+            case jobs.RunTrials():
+                position, trials = self.position, self.adapter.run_trials(job.requests)
+                for trial in trials:
+                    trial.snapshot_position = position
+                return trials
+            case jobs.Apply():
+                self._apply_own_commits(job)
+                return self.adapter.needs_sync
+            case jobs.Sync():
+                return self.adapter.sync_commits()
+            case jobs.LookUpResults():
+                return self.adapter.get_results(job.idempotency_keys)
+            case jobs.PredictUpdates():
+                return [self.adapter.predict_updates(*source) for source in job.sources]
+            case jobs.PrepareSession():
+                assert isinstance(self.adapter, SupportsPreparedTransactions)
+                return self.adapter.prepare_session(job.connection_id, job.commit)
+            case jobs.DiscardPrepared() if isinstance(self.adapter, SupportsPreparedTransactions):
+                with suppress(StorageError):
+                    self.adapter.discard_prepared([job.transaction_id])
+            case jobs.CheckServer():
+                self.adapter.check_server()
+                if self.read_time is not None:
+                    self.expire_rows(self.read_time(), self._retention)
+                self.on_schema_checked()
+                if job.logs_partitions:
+                    return self._create_partition_commit()
+            case jobs.LogPartitions():
+                return self._check_partitions()
+            case jobs.CaptureStep() | jobs.RunLargeStep():
+                return self._run_large_job(job)
+            case jobs.ListFinalTables():
+                return self.adapter.list_final_tables(job.group, job.chunks)
+            case jobs.StageChunks():
+                return self.adapter.stage_chunks(job.stage_id, job.chunks, job.chunk_count)
+            case jobs.DiscardStage():
+                return self.adapter.discard_stage(job.stage_id)
+            case jobs.ReadSharedRows():
+                try:
+                    return self.adapter.read_shared_rows(job.group, job.keys)
+                except RefusalError:
+                    return None
+            case jobs.ReserveKeys():
+                for commit in job.commits:
+                    for operations in iterate_operations(commit):
+                        self.reserve_keys(operations)
+            case jobs.ReserveTables():
+                return self._reserve_tables(job)
+            case jobs.InstallShares():
+                try:
+                    self.install_shares(job.alliance, job.config)
+                    self.on_schema_checked()
+                    return self._create_image_commit()
+                except ConfigurationError as error:
+                    return error
+
+    def _apply_own_commits(self, job: jobs.Apply) -> None:
+        """This database has the rows of its own table images."""
+        commits, images = job.commits, [commit.table_image for commit in job.commits if commit.table_image]
+        if images:
+            commits = [replace(commit, table_image=b"") for commit in commits]
+        apply_in_order(self, commits, job.position, self.read_time() if self.read_time else job.now)
+        for image in images:
+            with suppress(StorageError):  # The next installation then logs the tables again.
+                self._mark_image_logged(decode_image(image))
+
+    def _mark_image_logged(self, image: TableImage) -> None:
+        if not image.partition_changes:
+            return self.mark_logged(image.names)
+        from dejima.backends.postgresql.catalog import partition_layouts
+        from dejima.backends.postgresql.schema import partition_images
+
+        self.set_metadata(partition_layouts.LOGGED_LAYOUT, partition_images.encode_layout(image))
+
+    def _get_postgresql_adapter(self) -> "PostgresqlDatabase | None":
+        is_postgresql = self.url and get_dialect(self.url) == "postgres"
+        return cast("PostgresqlDatabase", self.adapter) if is_postgresql else None
+
+    def _check_partitions(self) -> Commit | str:
+        if (adapter := self._get_postgresql_adapter()) is None or not adapter.pool.monitor.tracks_partitions:
+            return ""
+        with suppress(StorageError):
+            adapter.requests.check_schema(adapter.store.connection)
+            if not adapter.pool.monitor.has_unlogged_partitions:
+                return ""
+        return self._create_partition_commit() or "a direct change of partitions has yet to be logged"
+
+    def _create_partition_commit(self) -> Commit | None:
+        if (adapter := self._get_postgresql_adapter()) is None:
+            return None
+        if (monitor := adapter.pool.monitor).problem or not monitor.has_unlogged_partitions:
+            return None
+        from dejima.backends.postgresql.schema import partition_images
+
+        try:
+            return waiting.run_in_thread(
+                partial(partition_images.create_commit, self.pin_url(self.url), adapter.schema.tables)
+            )
+        except StorageError:
+            return None
+        except DejimaError as error:
+            monitor.partition_problem = (
+                f"another connection attached partitions, and {error}: detach them, and attach fewer rows"
+            )
+            return None
+
+    def _create_image_commit(self) -> Commit | None:
+        if not (names := self._list_managed_tables() & read_unlogged_tables(self) if self.url else set()):
+            return None
+        try:
+            image = waiting.run_in_thread(partial(create_image, self.pin_url(self.url), self.adapter, names))
+        except (DejimaError, OSError) as error:
+            self.close()
+            self._open_without_shares()
+            cause = f"the tables {sorted(names)} become managed, so their rows must be logged, but {error}"
+            fix = "manage fewer tables at a time, or move rows out and insert them through the peer later"
+            raise ConfigurationError(self.config.file, "managed_tables", cause, fix) from None
+        return Commit("", [], [], table_image=image, omitted_tables=tuple(sorted(names)))
+
+    def _list_managed_tables(self) -> set[str]:
+        return set(self.adapter.get_catalog().management_reasons)
+
+    def mark_logged(self, names: Iterable[str]) -> None:
+        """Record that the log has all rows of the tables `names`."""
+        update_unlogged_tables(self, (), names)
+        self.on_tables_logged()
+
+    def run_procedure(self, procedure: jobs.Procedure[None]) -> None:
+        """Run the jobs of `procedure` on the calling thread, before the peer has a driver."""
+        result = None
+        with suppress(StopIteration):
+            while True:
+                result = self.run_job(procedure.send(result))
+
+    def _reserve_tables(self, job: jobs.ReserveTables) -> str:
+        config = replace(self.config, shares=(), keeps_managed_tables=True)
+        is_sqlite = get_dialect(self.url) == "sqlite"
+        # SQLite cannot reopen under the lock. PostgreSQL's reservation omits the tables that this guards.
+        if is_sqlite or has_sources(job.script):
+            self.install_shares(self._alliance, config)
+        try:
+            if is_sqlite:
+                update_unlogged_tables(self, parse_unlogged_marker(job.script), ())
+                cast("SqliteDatabase", self.adapter).reserve_migration(job.script)
+                return ""
+            from dejima.backends.postgresql.schema.reservation import reserve_tables
+
+            reserve = partial(reserve_tables, self.pin_url(self.url), config, job.table_oids, job.script)
+            self._reservation = waiting.run_in_thread(reserve)
+        except DejimaError as error:
+            return str(error)
+        return ""
+
+    def _run_large_job(self, job: jobs.CaptureStep | jobs.RunLargeStep) -> Trial:
+        position, settings = self.position, self._alliance.settings
+        try:
+            if isinstance(job, jobs.CaptureStep):
+                trial = capture_step(self.adapter, settings, job.step)
+            else:
+                trial = run_large_step(self.adapter, settings, job)
+        except StepError as error:
+            trial = Trial([Refused(error.build_refusal(self.config.name))], {})
+        trial.snapshot_position = position
+        return trial
+
+    def estimate_locks(self, statements: Sequence[Statement]) -> LockSet:
+        return self.adapter.estimate_locks(statements)
+
+    def estimate_read_locks(self, statements: Sequence[Statement]) -> LockSet:
+        return self.adapter.estimate_read_locks(statements)
+
+    def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
+        return self.adapter.coarsen_locks(locks, max_key_count)
+
+    def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet:
+        return self.adapter.list_missing_locks(locks, commit)
+
+    def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
+        return self.adapter.has_ordered_claim(steps)
+
+    def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
+        return self.adapter.is_valid_on_base(trial, base)
+
+    def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
+        self.adapter.apply_commits(commits, position, now)
+        self.position = position
+
+    def expire_rows(self, now: float, retention: Retention) -> bool:
+        return self.adapter.expire_rows(now, retention)
+
+    def sync_commits(self) -> None:
+        self.adapter.sync_commits()
+
+    def get_applied_position(self) -> int:
+        return self.adapter.get_applied_position()
+
+    def get_applied_time(self) -> float:
+        return self.adapter.get_applied_time()
+
+    def get_result(self, idempotency_key: str) -> bytes | None:
+        return self.adapter.get_result(idempotency_key)
+
+    def get_metadata(self, name: str) -> bytes:
+        return self.adapter.get_metadata(name)
+
+    def set_metadata(self, name: str, value: bytes) -> None:
+        self.adapter.set_metadata(name, value)
+
+    def list_tables(self) -> list[Table]:
+        return self.adapter.list_tables()
+
+    def list_view_definitions(self) -> dict[str, list[str]]:
+        return self.adapter.list_view_definitions()
+
+    def replace_views(self, views: Mapping[str, list[str]]) -> None:
+        """Repeat direct changes of SQLite views during a replay."""
+        from dejima.backends.sqlite.direct_changes import replace_views
+
+        path = Path(cast("SqliteDatabase", self.adapter).connection.filename)
+        schema_position = self.schema_position
+        self.close()
+        replace_views(path, views)
+        self.open_handle()
+        self.schema_position = schema_position
+
+    def reserve_keys(self, operations: Operations) -> None:
+        self.adapter.reserve_keys(operations)
+
+    def close(self) -> None:
+        if self._reservation is not None:
+            self._reservation.close()
+            self._reservation = None
+        if self.is_open:
+            self.is_open = False
+            self.adapter.close()
+
+    def apply_migration(self, commit: Commit, position: int, now: float) -> None:
+        self.schema_position, self.is_migrating = position, True
+        try:
+            if commit.table_image:
+                self._apply_image(commit, position, now)
+            else:
+                with self.create_migration_context() as create_script_context:
+                    self._apply_script(commit, position, now, create_script_context)
+        finally:
+            self.is_migrating = False
+
+    def _apply_image(self, commit: Commit, position: int, now: float) -> None:
+        self.close()
+        install_image(self.pin_url(self.url), commit.table_image)
+        self.open_handle()
+        self.schema_position = position
+        self.apply_commits([commit], position, now)
+        self.mark_logged(list_image_tables(commit.table_image))
+
+    def _apply_script(
+        self, commit: Commit, position: int, now: float, create_script_context: "ScriptContextFactory | None"
+    ) -> None:
+        """The log has the rows of the managed tables that the script creates or rebuilds."""
+        reservation, self._reservation = self._reservation, None
+        self.install_shares(self._alliance, replace(self.config, shares=(), keeps_managed_tables=True))
+        unmanaged_tables = self.adapter.get_catalog().unmanaged_tables
+        old_tables, unlogged_tables = self._list_managed_tables(), read_unlogged_tables(self)
+        unlogged_tables = old_tables.intersection(unlogged_tables).union(unmanaged_tables)
+        adopted_tables = parse_unlogged_marker(commit.migration)
+        update_unlogged_tables(self, adopted_tables, ())  # Before the apply, so that a crash cannot skip it.
+        if reservation is not None:
+            cast("PostgresqlDatabase", self.adapter).store.reservation = reservation
+        if create_script_context is not None:
+            cast("SqliteDatabase", self.adapter).sqlite_store.create_script_context = create_script_context
+        self.adapter.apply_migration(commit, position, now)
+        self.position = position
+        self.close()
+        self._open_without_shares()
+        if (adapter := self._get_postgresql_adapter()) and adapter.schema.catalog.partition_roots:
+            from dejima.backends.postgresql.catalog.partition_layouts import mark_migrated_partitions
+
+            with adapter.store.connection.open_session() as session:
+                mark_migrated_partitions(session, commit.migration)
+        tables = self._list_managed_tables()
+        if unlogged_tables - tables - self.adapter.get_catalog().unmanaged_tables:
+            tables &= old_tables  # A new name may be that of a renamed table.
+        self.mark_logged(tables - unlogged_tables - adopted_tables)
+
+    def _open_without_shares(self) -> None:
+        config = replace(self.config, shares=(), keeps_managed_tables=True)
+        try:
+            self._open(self._alliance, config)
+        except ConfigurationError:
+            managed_tables = "all" if config.managed_tables == "all" else "shared"
+            self._open(self._alliance, replace(config, managed_tables=managed_tables, exempt_tables=()))
+
+    def _open(self, alliance: Alliance, config: PeerConfig) -> None:
+        self.adapter, self.is_open = self._open_adapter(alliance, config), True
+        if adapter := self._get_postgresql_adapter():
+            adapter.pool.monitor.tracks_partitions = any(
+                table.is_partitioned for table in adapter.schema.tables.values()
+            )
+        self._alliance, self.config = alliance, config

@@ -1,0 +1,202 @@
+"""Finds the groups whose input, if it is still to come, could hide a row that a step would send."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from functools import cache, lru_cache, partial
+
+from msgspec import structs
+
+from dejima.engine.backend import Operation
+from dejima.engine.keys.key_updates import Request
+from dejima.engine.shares import SharedView
+from dejima.engine.views.projections import ViewChanges
+from dejima.model.changes import Row
+from dejima.rules.putbacks.effects import list_written_cells
+from dejima.rules.views.plan import ViewPlan
+from dejima.rules.views.visibility import Cell, list_hiding_cells, list_shown_cells
+from dejima.sql.catalog import Catalog
+
+_WRITER_CACHE_SIZE = 65_536
+
+
+class PartialInputAnalysis:
+    """In the rows of an input, each column that its view shows is final. Any other value may still change."""
+
+    def __init__(self, views: Collection[SharedView], catalog: Catalog) -> None:
+        self._shown_cells = {view: list_shown_cells(view.plan) for view in views}
+        self._hiding_cells = {view: frozenset(list_hiding_cells(view.plan, catalog)) for view in views}
+        self._multirow_tables = {view: _find_multirow_tables(view.plan) for view in views}
+        self._written_tables: dict[SharedView, set[str]] = {view: set() for view in views}
+        self._writers: dict[Cell, set[SharedView]] = {}
+        for view in views if len(views) > 1 else ():
+            for cell in list_written_cells(view.putback, self._shown_cells[view], catalog):
+                self._writers.setdefault(cell, set()).add(view)
+                self._written_tables[view].add(cell[0])
+        self._get_writers = lru_cache(_WRITER_CACHE_SIZE)(self._find_writers)
+        self._get_other_row_writers = lru_cache(_WRITER_CACHE_SIZE)(self._find_other_row_writers)
+        self._catalog = catalog
+        self._get_claimed_cells = cache(partial(_list_claimed_cells, catalog=catalog))
+
+    def find_hiding_groups(self, source: SharedView, target: SharedView) -> frozenset[str]:
+        """Return the groups whose input `target` may need after a change that arrives through `source`."""
+        writers, siblings = self._get_writers(source, target, frozenset())
+        writers |= self._get_other_row_writers(source, target, True)
+        return frozenset(each.group for each in writers | siblings)
+
+    def _find_other_row_writers(
+        self, source: SharedView, target: SharedView, includes_outputs: bool
+    ) -> frozenset[SharedView]:
+        """Return the views, `source` included, that can hide a row of `target` by writing another base row.
+
+        With `includes_outputs`, also those that can change a column that `target` shows of such a row.
+        """
+        if not self._may_change(source, target):
+            return frozenset()
+        cells = self._hiding_cells[target].union(target.plan.output_columns if includes_outputs else ())
+        return frozenset(
+            writer
+            for cell in cells
+            if cell[0] in self._multirow_tables[target]
+            for writer in self._writers.get(cell, ())
+            if writer is not target
+        )
+
+    def _may_change(self, source: SharedView, target: SharedView) -> bool:
+        return source is not target and not target.base_tables.isdisjoint(self._written_tables[source])
+
+    def _find_writers(
+        self, source: SharedView, target: SharedView, updated_cells: frozenset[Cell] | None
+    ) -> tuple[frozenset[SharedView], frozenset[SharedView]]:
+        """Return the views that can hide any row, and those that can hide only rows that they show.
+
+        Unless `updated_cells` is None, also those that can change any other column that `target` shows.
+        A receiver could filter on it.
+        """
+        if not self._may_change(source, target):
+            return frozenset(), frozenset()
+        writers, siblings = set(), set()
+        is_settled = self._are_siblings(source, target)  # Another sibling could only contradict it.
+        cells = self._hiding_cells[target]
+        if updated_cells is not None:
+            cells |= target.plan.output_columns - updated_cells
+        for cell in cells - self._shown_cells[source]:
+            for writer in self._writers.get(cell, set()) - {source}:
+                if self._are_siblings(writer, target) and (is_settled or writer.group == target.group):
+                    continue
+                if self._writes_only_shown_rows(writer, target, cell):
+                    siblings.add(writer)
+                else:
+                    writers.add(writer)
+        return frozenset(writers), frozenset(siblings)
+
+    def _are_siblings(self, left: SharedView, right: SharedView) -> bool:
+        """Such views divide the same columns among groups."""
+        return all(cells[left] == cells[right] for cells in (self._shown_cells, self._hiding_cells))
+
+    def _writes_only_shown_rows(self, writer: SharedView, target: SharedView, cell: Cell) -> bool:
+        return (
+            self._are_siblings(writer, target)
+            and cell[0] in writer.plan.row_tables
+            and cell not in self._get_claimed_cells(writer)
+        )
+
+    def find_awaited_groups(
+        self, requests: Sequence[Request], changes: ViewChanges
+    ) -> dict[str, tuple[str, ...]] | None:
+        """Return `Accepted.awaited_groups` for a step that has the input `requests` and makes `changes`."""
+        source_groups = {source.group for source, _ in requests}
+        return _collect_groups(
+            (target, writer)
+            for target, writer in self._iterate_missing_inputs(requests, changes, None)
+            if writer.group not in source_groups
+        )
+
+    def find_completing_groups(
+        self, requests: Sequence[Request], changes: ViewChanges, operations: Sequence[Operation]
+    ) -> dict[str, tuple[str, ...]] | None:
+        """Like `find_awaited_groups`, for `Accepted.completing_groups`."""
+        if not any(self._iterate_missing_inputs(requests, changes, frozenset())):
+            return None
+        updated_cells = _find_updated_cells(operations, self._catalog)
+        return _collect_groups(self._iterate_missing_inputs(requests, changes, updated_cells))
+
+    def _iterate_missing_inputs(
+        self, requests: Sequence[Request], changes: ViewChanges, updated_cells: frozenset[Cell] | None
+    ) -> Iterator[tuple[SharedView, SharedView]]:
+        """Yield each view of `changes` with each of its writers that may have more input for it."""
+        for target in changes if self._writers else ():
+            for source, _ in requests:
+                writers, siblings = self._get_writers(source, target, updated_cells)
+                other_row_writers = self._get_other_row_writers(source, target, updated_cells is not None)
+                for view in changes if siblings else ():
+                    if view in siblings and self._shows_unsettled_row(view, requests, changes):
+                        writers |= {view}
+                if (writers or other_row_writers) and any(change[3] for change in changes[target]):
+                    yield from (
+                        (target, writer)
+                        for writer in writers | other_row_writers
+                        if writer in other_row_writers or not _has_all_rows(requests, writer, target, changes)
+                    )
+
+    def find_all_hiding_groups(self, changes: ViewChanges) -> dict[str, tuple[str, ...]]:
+        """Like `find_awaited_groups`, if the groups that have sent input may send more."""
+        groups: dict[str, set[str]] = {}
+        for target in changes:
+            for cell in self._hiding_cells[target]:
+                groups.setdefault(target.group, set()).update(
+                    each.group for each in self._writers.get(cell, ())
+                )
+        return {group: tuple(sorted(writers - {group})) for group, writers in groups.items()}
+
+    def _shows_unsettled_row(
+        self, view: SharedView, requests: Sequence[Request], changes: ViewChanges
+    ) -> bool:
+        """Return whether `view` already showed a changed row whose hiding columns no input carries."""
+        settled_keys = _collect_keys(each for each in requests if self._are_siblings(each[0], view))
+        return any(before and key not in settled_keys for _, key, before, _ in changes[view])
+
+
+def _find_multirow_tables(plan: ViewPlan) -> frozenset[str]:
+    """Return the tables of which several rows can decide one view row, as in a self-join or an aggregate."""
+    counters = [Counter(each.table for each in branch.join) for branch in plan.branches]
+    counters.append(Counter(each.table for each in plan.dependencies))
+    repeated = frozenset(table for counts in counters for table, count in counts.items() if count > 1)
+    return repeated.union(each.table for each in plan.dependencies if not each.identifying_columns)
+
+
+def _collect_keys(requests: Iterable[Request]) -> set[Row]:
+    return {change[1] for _, changes in requests for change in changes}
+
+
+def _has_all_rows(
+    requests: Sequence[Request], source: SharedView, target: SharedView, changes: ViewChanges
+) -> bool:
+    """Return whether the `requests` of `source` have each row that `changes` insert or update in `target`."""
+    if source.plan.identifying_columns != target.plan.identifying_columns:
+        return False
+    keys = _collect_keys(each for each in requests if each[0] is source)
+    return all(key in keys for _, key, _, after in changes[target] if after)
+
+
+def _find_updated_cells(operations: Sequence[Operation], catalog: Catalog) -> frozenset[Cell]:
+    """Return the columns that each of their table's `operations` updates to another value."""
+    names: dict[str, set[str]] = {}
+    for table, old, new in operations:
+        if new and table in catalog.tables:
+            values = zip(catalog.tables[table].columns, old or new, new, strict=False)
+            updated = {column.name for column, before, after in values if before != after}
+            names[table] = names.get(table, updated) & updated
+    return frozenset((table, name) for table in names for name in names[table])
+
+
+def _collect_groups(pairs: Iterable[tuple[SharedView, SharedView]]) -> dict[str, tuple[str, ...]] | None:
+    groups: dict[str, set[str]] = {}
+    for target, writer in pairs:
+        groups.setdefault(target.group, set()).add(writer.group)
+    return {group: tuple(sorted(names)) for group, names in groups.items()} or None
+
+
+def _list_claimed_cells(view: SharedView, catalog: Catalog) -> set[Cell]:
+    """Return what an insertion through `view` can write in a row that the view does not show yet."""
+    insertion = structs.replace(view.putback, on_update=None, on_delete=None)
+    return set(list_written_cells(insertion, frozenset(), catalog))

@@ -1,0 +1,1 @@
+"""Computes the changes of shared views from captured row operations."""

@@ -1,0 +1,96 @@
+"""The HTTP routes that need the state of the peer process."""
+
+import asyncio
+from functools import partial
+from urllib.parse import unquote_to_bytes
+
+from dejima.frontends.console import page as console
+from dejima.frontends.context import ApiContext, decode_idempotency_key
+from dejima.frontends.http import bodies
+from dejima.frontends.http.changes import ChangeFeed
+from dejima.frontends.http.exchange import Request, Responder
+from dejima.frontends.http.openapi import encode_description
+from dejima.frontends.http.responses import (
+    NOT_FOUND_HEAD,
+    OK_HEAD,
+    STATUS_HEADS,
+    format_head,
+)
+from dejima.frontends.http.router import OUTCOME_PREFIX, Router
+from dejima.frontends.http.verify import VerifyEndpoint
+from dejima.frontends.tokens import NO_ACCESS, READ_ACCESS
+from dejima.model.transactions import Refusal, Status
+from dejima.runtime.service import PeerService, create_not_primary_refusal
+
+METRICS_HEAD = format_head(200, content_type="text/plain; version=0.0.4; charset=utf-8")
+
+
+class PeerRouter(Router):
+    _service: PeerService
+
+    def __init__(self, context: ApiContext) -> None:
+        super().__init__(context, context.monitor)
+        self._context = context
+        self._lookups: set[asyncio.Task[None]] = set()
+        self._routes |= {
+            b"/health": (b"GET", NO_ACCESS, self._send_health),
+            OUTCOME_PREFIX: (b"GET", READ_ACCESS, self._send_stored_outcome),
+            b"/v1/status": (b"GET", READ_ACCESS, self._send_status),
+            b"/v1/changes": (b"GET", READ_ACCESS, ChangeFeed(context).open_stream),
+            b"/v1/verify": (b"GET", READ_ACCESS, VerifyEndpoint(context).start_verification),
+            b"/metrics": (b"GET", READ_ACCESS, self._send_metrics),
+            b"/openapi.json": (b"GET", READ_ACCESS, self._send_description),
+            **{path: (b"GET", NO_ACCESS, handler) for path, handler in console.PAGE_HANDLERS.items()},
+            b"/console/overview": (b"GET", READ_ACCESS, self._send_overview),
+        }
+
+    def _send_stored_outcome(self, connection: Responder, request: Request) -> None:
+        quoted_key = request.target.partition(b"?")[0].removeprefix(OUTCOME_PREFIX)
+        idempotency_key = decode_idempotency_key(unquote_to_bytes(quoted_key))
+        if not self._service.is_ready():
+            return connection.send_refusal(self._context.queries.not_ready)
+        task = asyncio.create_task(self._look_up_outcome(connection, idempotency_key))
+        self._lookups.add(task)
+        task.add_done_callback(self._lookups.discard)
+
+    async def _look_up_outcome(self, connection: Responder, idempotency_key: str) -> None:
+        outcome = await self._service.get_outcome(idempotency_key)
+        if outcome is None:
+            message = "no outcome is stored for this idempotency key"
+            return self._send_error(connection, NOT_FOUND_HEAD, "unknown_idempotency_key", message)
+        connection.send_response(STATUS_HEADS[outcome.status], bodies.encode_outcome(outcome))
+
+    def _send_health(self, connection: Responder, request: Request) -> None:
+        if not self._service.is_ready():
+            connection.send_refusal(self._context.queries.not_ready)
+        elif (status := self._service.get_status()).state != "ready" or status.database_problem:
+            code = "database_unavailable" if status.state == "ready" else status.state
+            connection.send_refusal(
+                Refusal(Status.UNAVAILABLE, code, "the peer takes no writes", self._service.name)
+            )
+        elif (confirm_epoch := self._context.queries.confirm_epoch) is not None:
+            confirm_epoch(partial(self._send_role, connection))
+        else:
+            self._send_role(connection, is_primary=True)
+
+    def _send_role(self, connection: Responder, is_primary: bool) -> None:
+        if is_primary:
+            connection.send_response(OK_HEAD, b'{"status":"ready"}')
+        else:
+            connection.send_refusal(create_not_primary_refusal(self._service.name))
+
+    def _send_status(self, connection: Responder, request: Request) -> None:
+        connection.send_response(OK_HEAD, bodies.encode_json(self._service.get_status()))
+
+    def _send_metrics(self, connection: Responder, request: Request) -> None:
+        from dejima.frontends.http.metrics import (
+            encode_metrics,  # Its library is large, and few peers need it.
+        )
+
+        connection.send_response(METRICS_HEAD, encode_metrics(self._context))
+
+    def _send_description(self, connection: Responder, request: Request) -> None:
+        connection.send_response(OK_HEAD, encode_description())
+
+    def _send_overview(self, connection: Responder, request: Request) -> None:
+        connection.send_response(OK_HEAD, console.encode_overview(self._context, request))

@@ -1,0 +1,391 @@
+"""Gives typed parameters the form in which SQLite compares them by value.
+
+SQLite has no decimal, date, time, timestamp or UUID type. It orders all text after numbers, and compares
+the other types as text.
+"""
+
+import re
+from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
+from decimal import Decimal
+from functools import cache
+from typing import TYPE_CHECKING, Any, NamedTuple, cast
+
+from msgspec import Struct
+
+from dejima.backends.sqlite.collations import TIME_COLLATION, UUID_COLLATION
+from dejima.backends.sqlite.spellings import REFUSAL_FUNCTION, ColumnName, get_canonical_text
+from dejima.backends.sqlite.timestamp_comparisons import rewrite_timestamp_comparisons
+from dejima.backends.sqlite.timestamp_formats import NATIVE_FORMAT, TimestampFormat
+from dejima.config.model import ColumnType
+from dejima.engine.interface import Reader
+from dejima.frontends.sqlite_sessions.arithmetic import rewrite_arithmetic
+from dejima.frontends.sqlite_sessions.assignments import round_assignments
+from dejima.frontends.sqlite_sessions.inference import Description, describe_statement
+from dejima.frontends.sqlite_sessions.spellings import (
+    SPELLED_TYPES,
+    SPELLING_INFIX,
+    SpellingResolver,
+    UncommittedSpellings,
+)
+from dejima.frontends.sqlite_sessions.type_resolver import DATETIME_RESULT, ParameterTypes, StoredColumn
+from dejima.model.transactions import RefusalError, Statement, attach_original
+from dejima.model.values import InvalidValueError, canonicalize_value, get_collation_name
+from dejima.sql.tokens import Tokens, replace_parameters, split_words
+
+if TYPE_CHECKING:
+    from dejima.backends.sqlite.reader import SqliteReader
+
+TEMPORAL_TYPES = ("date", "timestamp", "timestamptz")
+_COLLATION = get_collation_name(ColumnType.TIMESTAMP)
+_MAX_EXPANDED_UUID_COUNT = 1000
+"""Per statement. Each of them becomes eight parameters."""
+_FIRST_SPELLING_PATTERN = re.compile(rf":\w+{SPELLING_INFIX}0")
+_BRANCH_WORDS = {"case", "coalesce", "if", "ifnull", "iif", "union"}
+_MIDNIGHT_SUFFIX = "T00:00:00+00:00"
+_FRACTION_PATTERN = re.compile(r"(?<=:[0-9]{2})\.([0-9]{1,6})(?![0-9])")
+
+
+def convert_numeric(text: str) -> int | float | str:
+    """Return the number that `text` denotes, if SQLite can hold it. SQLite orders all text after numbers."""
+    with suppress(ArithmeticError):
+        number = Decimal(text)
+        if text.lstrip("+-").isdigit() and abs(number) < 2**63:
+            return int(number)
+        if Decimal(repr(float(text))) == number:
+            return float(text)
+    return text
+
+
+def _round_numeric(text: str) -> int | float | str:
+    """Return the nearest number that SQLite can hold, as a NUMERIC column does. NaN remains text."""
+    if type(converted := convert_numeric(text)) is str:
+        with suppress(ArithmeticError):
+            if (number := Decimal(text)).is_finite():
+                return int(number) if abs(number) < 2**63 and number == int(number) else float(number)
+    return converted
+
+
+def _format_fraction(match: re.Match[str]) -> str:
+    """Return six digits or none, so that one `TimestampFormat` spells all the first values of a column."""
+    return f".{match[1]:0<6}" if int(match[1]) else ""
+
+
+class Use(NamedTuple):
+    """The context of one occurrence of a parameter."""
+
+    type_name: str | None = None
+    format: TimestampFormat | None = None
+    is_compared: bool = False
+    needs_collation: bool = False
+    """No spelling of a timestamp compares by value here."""
+    is_in_range: bool = False
+    is_in_division: bool = False
+    columns: frozenset[ColumnName] = frozenset()
+    """Those in which the parameter is stored, or with which it is compared."""
+    is_in_untyped_division: bool = False
+    is_listed: bool = False
+    is_in_equality: bool = False
+    is_derived_output: bool = False
+    occurrence_index: int = 0
+    needs_number: bool = False
+    """SQLite would order the text of a decimal after every number here."""
+
+    def get_collation(self, type_name: str) -> str | None:
+        """Return the collation that a value of `type_name` needs here. No index serves it."""
+        if not self.needs_collation or type_name in ("decimal", "uuid"):
+            return None
+        return TIME_COLLATION if type_name == "time" else _COLLATION
+
+    def needs_float(self, type_name: str) -> bool:
+        """Return whether a number of `type_name` is in a division that must not truncate."""
+        if type_name == "decimal":
+            return self.is_in_division or self.is_in_untyped_division
+        return type_name == "integer" and self.is_in_division
+
+    def convert_value(self, value: Any, type_name: str) -> Any:
+        """Return what to bind for `value`, which has `type_name`."""
+        if type_name == "integer":
+            return float(value) if self.needs_float(type_name) and type(value) is int else value
+        if type(value) is not str or type_name in SPELLED_TYPES:
+            return value
+        if type_name == "decimal":
+            if self.type_name in ("text", "varchar"):
+                return value
+            number = _round_numeric(value) if self.needs_number else convert_numeric(value)
+            return float(number) if self.needs_float(type_name) and type(number) is int else number
+        with suppress(InvalidValueError):
+            instant: str = canonicalize_value(value, ColumnType.TIMESTAMP)
+            if self.type_name == "date" and (instant.endswith(_MIDNIGHT_SUFFIX) or not self.is_compared):
+                return instant.partition("T")[0]
+            if self.format:
+                return self.format.format_value(instant)
+            if value.endswith("Z") and self.type_name in TEMPORAL_TYPES:
+                return instant  # A whole second with Z would sort after its fractions.
+            if self.type_name in TEMPORAL_TYPES:
+                return _FRACTION_PATTERN.sub(_format_fraction, value)
+        return value
+
+
+class Binding(NamedTuple):
+    """What replaces one occurrence of a parameter."""
+
+    value: Any
+    collation: str | None = None
+    spellings: Collection[str] = ()
+    """If not empty, the occurrence becomes an IN list of these."""
+
+
+class ParameterBinder(Struct, frozen=True):
+    description: Description
+    uses: dict[str, list[Use]] = {}
+    """By parameter name, in the order of the text."""
+    ambiguous_names: set[str] = set()
+    """The parameters that have no type, and are compared with a value to which SQLite converts nothing."""
+    split_sql: str = ""
+    """The statement with one parameter per use. If empty, it has that form already."""
+
+    def has_decimal_division(self, type_names: Mapping[str, str]) -> bool:
+        """Return whether a division makes a float of one of the parameters of `type_names`."""
+        return any(
+            use.needs_float(kind) for name, kind in type_names.items() for use in self.uses.get(name, ())
+        )
+
+    def _bind_uuids(
+        self, statement: Statement, names: Collection[str], resolver: SpellingResolver
+    ) -> dict[tuple[str, Use], Binding]:
+        """A use with a column of another type, such as TEXT, keeps the text that the client sent."""
+        items = [
+            (name, use, get_canonical_text(statement.parameters[name]))
+            for name in names
+            for use in self.uses.get(name, ())
+            if use.type_name == "uuid" or not use.columns
+        ]
+        words = set(split_words(statement.sql, "sqlite"))
+        named_columns = resolver.list_columns("uuid", words)
+        is_sorted = not self.description.sort_types.isdisjoint(("uuid", None))
+        if is_sorted:
+            ranges = (use.columns or named_columns for _, use, _ in items if use.is_in_range)
+            resolver.check_order(frozenset[ColumnName]().union(*ranges))
+        # USING ignores the collation of a derived table, so the statement's own tables select its spelling.
+        values = {value for _, use, value in items if use.is_derived_output}
+        derived = resolver.find_derived_spellings(values, named_columns) if values else {}
+        # `use.columns` has only the first branch of a compound query or a conditional expression.
+        branch_columns = named_columns if words & _BRANCH_WORDS else frozenset()
+        bindings = {}
+        for name, use, value in items:
+            is_by_value = use.needs_collation and not (use.is_in_range and is_sorted)
+            columns = (use.columns or named_columns) | branch_columns
+            candidates = resolver.list_candidates(value, columns) if is_by_value else []
+            is_lookup = use.columns and (use.is_listed or use.is_in_equality)
+            if is_lookup and len(items) <= _MAX_EXPANDED_UUID_COUNT:
+                bindings[name, use] = Binding(value, spellings=candidates)
+            else:
+                text = derived.get(value, value) if use.is_derived_output else value
+                bindings[name, use] = Binding(text, UUID_COLLATION if candidates else None)
+        texts = {name: value for name, _, value in items}
+        return bindings | self._bind_keys(statement, texts, "uuid", resolver)
+
+    def _bind_keys(
+        self, statement: Statement, texts: Mapping[str, str], type_name: str, resolver: SpellingResolver
+    ) -> dict[tuple[str, Use], Binding]:
+        """Bind the stored uses of `texts`, which has the spelling of a new key by parameter name."""
+        groups, uses = dict[ColumnName, dict[str, str]](), dict[str, tuple[str, Use]]()
+        for name, text in texts.items():
+            for use in self.uses.get(name, ()):
+                if use.columns and use.type_name == type_name and not use.is_compared:
+                    use_name = _get_use_name(name, use.occurrence_index)
+                    groups.setdefault(min(use.columns), {})[use_name] = text
+                    uses[use_name] = name, use
+        parameters = {
+            _get_use_name(name, use.occurrence_index): value
+            for name, value in statement.parameters.items()
+            for use in self.uses.get(name, ())
+        }
+        split = Statement(self.split_sql or statement.sql, parameters)
+        return {
+            uses[use_name]: Binding(text)
+            for column, group in groups.items()
+            for use_name, text in resolver.find_key_spellings(split, group, column, type_name).items()
+        }
+
+    def resolve_spellings(
+        self,
+        reader: Reader,
+        statement: Statement,
+        type_names: Mapping[str, str],
+        uncommitted: UncommittedSpellings,
+    ) -> dict[tuple[str, Use], Binding]:
+        """Return the bindings that depend on the stored UUIDs and times, by parameter name and use."""
+        resolver = SpellingResolver(reader, uncommitted)
+        times, uuids = (
+            [
+                name
+                for name in type_names
+                if type_names[name] == kind and type(statement.parameters[name]) is str
+            ]
+            for kind in SPELLED_TYPES
+        )
+        bindings = self._bind_uuids(statement, uuids, resolver) if uuids else {}
+        texts = {name: statement.parameters[name] for name in times}
+        return bindings | self._bind_keys(statement, texts, "time", resolver)
+
+    def convert_statement(
+        self, statement: Statement, type_names: Mapping[str, str], resolved: Mapping[tuple[str, Use], Binding]
+    ) -> Statement:
+        """Return `statement` with its parameters of `type_names` converted for each of their uses.
+
+        `resolved` is the result of `resolve_spellings`.
+        """
+        parameters, texts = statement.parameters.copy(), dict[str, list[str]]()
+        collations = set[str]()
+        for name, type_name in type_names.items():
+            bindings = [
+                resolved.get((name, use))
+                or Binding(use.convert_value(parameters[name], type_name), use.get_collation(type_name))
+                for use in self.uses.get(name) or [Use()]
+            ]
+            parameters[name] = bindings[0].value
+            for index, (value, collation, spellings) in enumerate(bindings):
+                own_name = name if repr(value) == repr(bindings[0].value) else _get_use_name(name, index)
+                parameters[own_name] = value
+                if spellings:
+                    use, prefix = self.uses[name][index], _get_use_name(name, index) + SPELLING_INFIX
+                    names = [f"{prefix}{number}" for number in range(len(spellings))]
+                    parameters.update(zip(names, spellings, strict=True))
+                    text = ", ".join(f":{each}" for each in names)
+                    texts.setdefault(name, []).append(text if use.is_listed else f"({text})")
+                    continue
+                if collation:
+                    collations.add(collation)
+                texts.setdefault(name, []).append(
+                    f"(:{own_name} COLLATE {collation})" if collation else f":{own_name}"
+                )
+        sql = statement.sql
+        if any(text != f":{name}" for name in texts for text in texts[name]):
+            remaining = {name: iter(each) for name, each in texts.items()}
+            sql = replace_parameters(
+                sql, "sqlite", lambda name: next(remaining.get(name, iter(())), f":{name}")
+            )
+            sql = _replace_list_equalities(sql) if resolved else sql
+            for collation in sorted(collations):
+                sql = rewrite_timestamp_comparisons(sql, collation)
+        return Statement(sql, parameters, statement.expected_row_count)
+
+
+def _replace_list_equalities(sql: str) -> str:
+    """Return `sql` with IN in place of each `=` that precedes a list of UUID spellings."""
+    tokens, pieces, offset = Tokens(sql), [], 0
+    for index, (text, start, end) in enumerate(tokens.items):
+        if text == "=" and tokens[index + 1] == "(" and _FIRST_SPELLING_PATTERN.fullmatch(tokens[index + 2]):
+            pieces += [sql[offset:start].removesuffix("="), " IN "]
+            offset = end
+    return "".join(pieces) + sql[offset:]
+
+
+def _get_use_name(name: str, index: int) -> str:
+    return f"{name}_use_{index}" if index else name
+
+
+def create_binder(
+    reader: Reader, sql: str, temporal_names: Collection[str], parameter_types: ParameterTypes = ()
+) -> ParameterBinder:
+    """Describe `sql`, whose parameters `temporal_names` are dates or timestamps whatever their context."""
+    use_names: dict[str, list[str]] = {}
+
+    def rename_use(name: str) -> str:
+        names = use_names.setdefault(name, [])
+        names.append(_get_use_name(name, len(names)))
+        return f":{names[-1]}"
+
+    description = describe_statement(reader, sql, parameter_types)
+    split_sql = replace_parameters(sql, "sqlite", rename_use)
+    split_types = tuple((each, kind) for name, kind in parameter_types for each in use_names.get(name, ()))
+    split = description if split_sql == sql else describe_statement(reader, split_sql, split_types)
+    sqlite_reader = cast("SqliteReader", reader)
+
+    @cache
+    def find_format(column: StoredColumn) -> TimestampFormat | None:
+        return NATIVE_FORMAT if column == DATETIME_RESULT else sqlite_reader.find_timestamp_format(*column)
+
+    def describe_use(name: str, index: int, is_temporal: bool) -> Use:
+        type_name, is_compared = split.parameter_types.get(name), name in split.compared_parameters
+        columns = split.parameter_columns.get(name) or split.derived_target_columns.get(name, set())
+        formats = set(map(find_format, columns)) if is_temporal else set()
+        found = formats.pop() if len(formats) == 1 else None
+        is_ordered = found is not None and (found.suffix != "Z" or found.min_fraction_digit_count > 0)
+        needs_collation = name in split.derived_parameters or (is_compared and not is_ordered)
+        return Use(
+            type_name,
+            found,
+            is_compared,
+            needs_collation and type_name != "date",
+            name in split.range_parameters,
+            name in split.division_parameters,
+            frozenset(split.parameter_columns.get(name, ())) - {DATETIME_RESULT},
+            name in split.untyped_division_parameters,
+            name in split.listed_parameters,
+            name in split.equality_parameters,
+            name in split.derived_output_parameters,
+            index,
+            name in split.unconverted_parameters or (is_compared and not columns),
+        )
+
+    uses = {
+        name: [
+            describe_use(
+                each, index, name in temporal_names or description.parameter_types.get(name) in TEMPORAL_TYPES
+            )
+            for index, each in enumerate(names)
+        ]
+        for name, names in use_names.items()
+    }
+    ambiguous_names = description.ambiguous_parameters | {
+        name
+        for name in description.compared_parameters
+        if any(each.table in sqlite_reader.get_views() for each in description.parameter_columns[name])
+    }
+    return ParameterBinder(description, uses, ambiguous_names - description.parameter_types.keys(), split_sql)
+
+
+def bind_statements(
+    reader: Reader, statements: Sequence[Statement], types: Sequence[Mapping[str, str]]
+) -> Sequence[Statement]:
+    """Convert the `statements` of one transaction. Each has its parameters' type names in `types`."""
+    uncommitted, converted = UncommittedSpellings(), list[Statement]()
+    for statement, type_names in zip(statements, types, strict=True):
+        converted.append(
+            _bind_statement(reader, statement, type_names, uncommitted) if type_names else statement
+        )
+        uncommitted.record_statement(converted[-1])
+    return converted
+
+
+def _bind_statement(
+    reader: Reader, statement: Statement, type_names: Mapping[str, str], uncommitted: UncommittedSpellings
+) -> Statement:
+    """Return `statement` with its parameters of `type_names` converted."""
+    try:
+        reader.describe_statement(statement.sql)
+    except RefusalError:  # Its execution reports that.
+        return statement
+    temporal_names = [name for name in type_names if type_names[name] in TEMPORAL_TYPES]
+    decimal_types = tuple((name, kind) for name, kind in type_names.items() if kind == "decimal")
+    binder = create_binder(reader, statement.sql, temporal_names, decimal_types)
+    try:
+        resolved = binder.resolve_spellings(reader, statement, type_names, uncommitted)
+    except RefusalError as error:
+        if error.refusal.code != "unsupported_feature":
+            raise
+        # It depends on stored rows, so it must follow the lookup of the idempotency key.
+        parameters = statement.parameters | {"dejima_message": error.refusal.message}
+        refusing = Statement(
+            f"SELECT {REFUSAL_FUNCTION}(:dejima_message)", parameters, statement.expected_row_count
+        )
+        return attach_original(refusing, statement)
+    sql = statement.sql
+    if binder.has_decimal_division(type_names):
+        sql = round_assignments(reader, sql, decimal_types)
+        sql = rewrite_arithmetic(reader, sql, (), decimal_types, checks_only_quotients=True)
+    rewritten = Statement(sql, statement.parameters, statement.expected_row_count)
+    return attach_original(binder.convert_statement(rewritten, type_names, resolved), statement)

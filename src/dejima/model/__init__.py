@@ -1,0 +1,1 @@
+"""Plain data that every layer shares: changes, lock sets, transactions and values."""

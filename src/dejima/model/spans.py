@@ -1,0 +1,176 @@
+"""Spans: lock keys that stand for many keys of one name, so that a large transaction need not lock tables.
+
+A span is `(SPAN, name, low, high, codes)`. Without `codes`, it covers `(name, value)` for each integer from
+`low` to `high`, and for each value that is not an integer. Otherwise `codes` is a sorted array, of
+those integers or, if `low` is None, of the checksums of the keys.
+
+Two lock sets can conflict through spans without a common key. Whatever compares the lock sets of
+complete trials must therefore ask a `SpanIndex` as well.
+"""
+
+import math
+from array import array
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterable
+from zlib import crc32
+
+from msgspec import msgpack
+
+from dejima.model.changes import EXCLUSIVE, LockKey, LockSet
+
+SPAN = "dejima_span"
+HAS_SPANS: LockKey = (SPAN,)
+"""A lock set that has a span also has this key, with the mode 0."""
+
+_MIN_PACKED_KEY_COUNT = 32
+
+_encode_key = msgpack.Encoder().encode
+
+
+def create_range_span(name: str, low: int, high: int, leading_values: LockKey = ()) -> LockKey:
+    """With `leading_values`, the span covers `(name, *leading_values, value)` instead."""
+    return SPAN, name, low, high, b"", *leading_values
+
+
+def pack_locks(locks: LockSet) -> LockSet:
+    """Return a set that covers `locks`, with one span for each name and mode that has many keys."""
+    groups: dict[tuple[str, int], list[LockKey]] = defaultdict(list)
+    for key, mode in locks.items():
+        groups[key[0], mode].append(key)
+    packed: LockSet = {}
+    for (name, mode), keys in groups.items():
+        if len(keys) >= _MIN_PACKED_KEY_COUNT and name != SPAN:
+            keys = [_pack_keys(name, keys)]
+            packed[HAS_SPANS] = 0
+        for key in keys:
+            packed[key] = packed.get(key, 0) | mode
+    return packed
+
+
+def _pack_keys(name: str, keys: list[LockKey]) -> LockKey:
+    values = sorted([key[1] for key in keys if len(key) == 2 and type(key[1]) is int])
+    if len(values) < len(keys):
+        return SPAN, name, None, None, array("q", sorted(map(_compute_checksum, keys))).tobytes()
+    is_consecutive = values[-1] - values[0] < len(values)
+    return SPAN, name, values[0], values[-1], b"" if is_consecutive else array("q", values).tobytes()
+
+
+def _compute_checksum(key: LockKey) -> int:
+    return crc32(_encode_key(key))
+
+
+Interval = tuple[LockKey, float, float, int]
+"""The name and the leading values, the first and the last value, and the mode."""
+
+
+def split_spans(locks: LockSet) -> tuple[list[Interval], list[Interval], bool]:
+    """Return the plain keys, the spans without codes, and whether some span has codes."""
+    points: list[Interval] = []
+    ranges: list[Interval] = []
+    has_codes = False
+    for key, mode in locks.items():
+        if key[0] == SPAN:
+            if key[4:] and key[4]:
+                has_codes = True
+            elif key != HAS_SPANS:
+                ranges.append(((key[1], *key[5:]), key[2], key[3], mode))
+        else:
+            value = key[-1]
+            low, high = (value, value) if type(value) is int else (-math.inf, math.inf)
+            points.append((key[:-1], low, high, mode))
+    return points, ranges, has_codes
+
+
+def _add_span(spans: list[tuple[LockKey, int]], span: LockKey, mode: int) -> None:
+    """Extend the last of `spans` if `span` continues it, as those of successive chunks usually do."""
+    if spans and span[4:] == (b"",):
+        last, last_mode = spans[-1]
+        if last[3:] == (span[2] - 1, b"") and last_mode == mode and last[2] <= last[3] < span[3]:
+            spans[-1] = create_range_span(span[1], last[2], span[3]), mode
+            return
+    spans.append((span, mode))
+
+
+class SpanIndex:
+    """The spans of one lock set."""
+
+    def __init__(self, locks: LockSet) -> None:
+        self._spans: dict[str, list[tuple[LockKey, int]]] = {}
+        self.names = self._spans.keys()
+        self.add_spans(locks)
+
+    def add_spans(self, locks: LockSet) -> None:
+        for key, mode in locks.items():
+            if key[0] == SPAN and key != HAS_SPANS:
+                _add_span(self._spans.setdefault(key[1], []), key, mode)
+
+    def has_conflict(self, locks: Iterable[tuple[LockKey, int]]) -> bool:
+        """Return whether a span conflicts with one of `locks`, whose keys may be spans too."""
+        spans = self._spans
+        for key, mode in locks:
+            if key[0] not in spans and key[0] != SPAN:
+                continue
+            name, overlaps = (key[1], _overlaps_span) if key[0] == SPAN and key[1:] else (key[0], _covers_key)
+            for span, span_mode in spans.get(name, ()):
+                if mode | span_mode == EXCLUSIVE and overlaps(span, key):
+                    return True
+        return False
+
+
+class ComparedLocks:
+    """A complete lock set that is compared with many others."""
+
+    __slots__ = ("keys", "locks", "spans")
+
+    def __init__(self, locks: LockSet) -> None:
+        self.locks = locks
+        self.keys = frozenset(locks)  # Unlike a view, it intersects without hashing each tuple again.
+        self.spans = SpanIndex(locks) if HAS_SPANS in locks else None
+
+    def has_conflict(self, other: "ComparedLocks") -> bool:
+        """Return whether one of the two sets writes what the other reads."""
+        first, second = self.locks, other.locks
+        for key in self.keys & other.keys:
+            if first[key] and second[key] and first[key] | second[key] == EXCLUSIVE:
+                return True
+        return bool(
+            (self.spans and self.spans.has_conflict(second.items()))
+            or (other.spans and other.spans.has_conflict(first.items()))
+        )
+
+
+def have_conflict(first: LockSet, second: LockSet) -> bool:
+    return ComparedLocks(first).has_conflict(ComparedLocks(second))
+
+
+def _covers_key(span: LockKey, key: LockKey) -> bool:
+    low, high, codes = span[2:5]
+    if low is None:
+        checksum = _compute_checksum(key)
+        return _has_code(codes, checksum, checksum)
+    if len(key) < 2 or key[1:-1] != span[5:]:
+        return False
+    if type(value := key[-1]) is not int:
+        return not codes
+    return low <= value <= high and (not codes or _has_code(codes, value, value))
+
+
+def _overlaps_span(first: LockKey, second: LockKey) -> bool:
+    if (first[2] is None) != (second[2] is None) or len(first) != len(second):
+        return True
+    if first[5:] != second[5:]:
+        return False
+    if first[2] is not None:
+        low, high = max(first[2], second[2]), min(first[3], second[3])
+        if low > high or not (first[4] or second[4]):
+            return bool(low <= high)
+        if not (first[4] and second[4]):
+            return _has_code(first[4] or second[4], low, high)
+    return not set(memoryview(first[4]).cast("q")).isdisjoint(memoryview(second[4]).cast("q"))
+
+
+def _has_code(codes: bytes, low: int, high: int) -> bool:
+    values = memoryview(codes).cast("q")
+    index = bisect_left(values, low)
+    return index < len(values) and values[index] <= high

@@ -1,1 +1,0 @@
-"""From a decision to the database: the global order, and the queue of commits."""

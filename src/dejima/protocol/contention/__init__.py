@@ -1,0 +1,1 @@
+"""Schedules the transactions that contend for the same rows."""

@@ -1,0 +1,126 @@
+"""Detects contended locks, and picks the peer that hosts the queue for each."""
+
+from collections import Counter
+from collections.abc import Iterable
+from itertools import islice
+
+from dejima.config.model import Group
+from dejima.model.changes import EXCLUSIVE, LockKey, LockSet
+from dejima.protocol.clock import Clock
+from dejima.protocol.membership.roster import Roster, compute_distances
+from dejima.protocol.recent import RecentMap
+from dejima.protocol.transactions.transaction import Transaction
+
+_CONFLICTS_PER_SECOND = 4
+_HOT_SECONDS = 10.0
+_HOT_TEMPLATE_SECONDS = 1.0
+MIN_RIVAL_COUNT = 6
+"""Fewer attempts that need one lock only pipeline, because turns would also order unrelated writes."""
+_MAX_INSPECTED_LOCKS = 256
+
+
+def _find_center(groups: list[Group]) -> str:
+    def rank_peer(peer: str) -> tuple[int, int, str]:
+        distances = compute_distances(groups, peer).values()
+        return max(distances), sum(distances), peer
+
+    return min({member for group in groups for member in group.members}, key=rank_peer)
+
+
+class HotKeys:
+    """Soft state. Every participant of a contended batch learns its keys and host, so origins agree."""
+
+    def __init__(self, roster: Roster, clock: Clock) -> None:
+        self._roster = roster
+        self._clock = clock
+        self.hosts: dict[LockKey, str] = {}
+        """The host of each hot key, or "" until an attempt has shown which peers share it."""
+        self.queued_templates: RecentMap[int, bool] = RecentMap(512)
+        """The statement templates whose trial has changed shared rows under a hot key."""
+        self.template_hosts: dict[int, tuple[str, float]] = {}
+        """The host and the expiry time of each template whose writes contend only at that other peer."""
+        self._common_participants: RecentMap[int, set[str]] = RecentMap(512)
+        self._expiry_times: dict[LockKey, float] = {}
+        self._conflict_counts: Counter[LockKey] = Counter()
+        self._refusing_hosts: set[str] = set()
+        self._window_end = 0.0
+        self._clock.add_timer(self._handle_tick)
+
+    def record_conflict(self, locks: LockSet, host: str = "") -> None:
+        if not self._roster.alliance.settings.contention_queues:
+            return
+        for key, mode in islice(locks.items(), _MAX_INSPECTED_LOCKS):
+            if mode == EXCLUSIVE:
+                self._conflict_counts[key] += 1
+                if host or key in self.hosts or self._conflict_counts[key] >= _CONFLICTS_PER_SECOND:
+                    self.hosts[key] = host or self.hosts.get(key, "")
+                    self._expiry_times[key] = self._clock.now + _HOT_SECONDS
+
+    def record_participants(self, template: int, participants: Iterable[str]) -> None:
+        common = self._common_participants.get(template)
+        if common is None:
+            self._common_participants.put(template, set(participants))
+        else:
+            common.intersection_update(participants)
+
+    def add_contended(self, transactions: list[Transaction], host: str) -> bool:
+        """Queue the one template of `transactions` at `host` and return True, if all its writes go there."""
+        templates = {None if entry.session else entry.get_template() for entry in transactions}
+        template = templates.pop() if len(templates) == 1 else None
+        if template is None or not (
+            self._roster.alliance.settings.contention_queues and transactions[0].may_queue
+        ):
+            return False
+        if host not in (self._common_participants.get(template) or (host,)) or transactions[0].hints:
+            return False
+        self._add_template(template, host)
+        return True
+
+    def _add_template(self, template: int, host: str) -> None:
+        """Origins that hear from several peers agree on the first by name."""
+        host = min(host, self.template_hosts.get(template, (host,))[0])
+        self.template_hosts[template] = host, self._clock.now + _HOT_TEMPLATE_SECONDS
+
+    def renew_templates(self, batch: list[Transaction]) -> bool:
+        """Return whether `batch` has a hot template. Each stays hot while many of its writes share turns."""
+        counts = Counter(entry.get_template() for entry in batch) if self.template_hosts else Counter[int]()
+        templates = counts.keys() & self.template_hosts.keys()
+        for template in templates:
+            if counts[template] >= MIN_RIVAL_COUNT:
+                self._add_template(template, self.template_hosts[template][0])
+        return bool(templates)
+
+    def find_host(self, locks: LockSet) -> str:
+        hosts = self.hosts
+        if hosts.keys().isdisjoint(locks.keys()):
+            return ""
+        return next((hosts[key] for key, mode in locks.items() if mode == EXCLUSIVE and hosts.get(key)), "")
+
+    def record_refusal(self, host: str) -> None:
+        """Keep the keys of `host` hot. Its writes take no locks now, and all return when the outage ends."""
+        self._refusing_hosts.add(host)
+
+    def list_unhosted_keys(self, locks: LockSet) -> list[LockKey]:
+        return [key for key, host in self.hosts.items() if not host and locks.get(key) == EXCLUSIVE]
+
+    def select_host(self, locks: LockSet, groups: Iterable[Group]) -> str:
+        """Host any new hot keys among `locks` at the center of `groups`, and return it."""
+        keys = self.list_unhosted_keys(locks)
+        if not keys:
+            return ""
+        host = _find_center(list({group.members: group for group in groups}.values()))
+        self.hosts.update(dict.fromkeys(keys, host))
+        return host
+
+    def _handle_tick(self) -> None:
+        now = self._clock.now
+        if now < self._window_end:
+            return
+        self._window_end = now + 1.0
+        self._conflict_counts.clear()
+        self.template_hosts = {key: entry for key, entry in self.template_hosts.items() if entry[1] > now}
+        for key in [key for key, expiry_time in self._expiry_times.items() if expiry_time < now]:
+            del self.hosts[key], self._expiry_times[key]
+        for key in [key for key, host in self.hosts.items() if host in self._refusing_hosts]:
+            self._expiry_times[key] = now + _HOT_SECONDS
+        self._refusing_hosts.clear()

@@ -1,0 +1,99 @@
+"""The validation rule of asynchronous reads (model/validation.pml)."""
+
+from collections import deque
+from collections.abc import Iterator
+from itertools import islice, zip_longest
+
+from dejima.engine.interface import Operations
+from dejima.model.changes import READ, WRITE, LockSet
+from dejima.model.spans import SPAN, ComparedLocks
+from dejima.protocol.sequencer.locks import select_missing
+
+_MAX_KEY_COUNT = 50_000
+_MAX_IDLE_KEY_COUNT = 2_000
+"""Without a reader. The snapshot of the first session begins before that session counts as one."""
+_MAX_OPERATION_LIST_COUNT = 512
+
+
+class CommitHistory:
+    """The lock sets of the latest applied commits. A commit that is still being applied holds its locks."""
+
+    def __init__(self, position: int) -> None:
+        self.position = position
+        """That of the last applied commit."""
+        self.reader_count = 0
+        """While it is 0, fewer lock sets are kept."""
+        self._start_position = position
+        self._evicted_positions: dict[tuple[str, int], int] = {}
+        """By key name and by READ or WRITE, the position of the last evicted commit with such a lock."""
+        self._lock_sets: deque[ComparedLocks] = deque()
+        self._key_count = 0
+        self._trial_positions: list[int] = []
+        self._operations: deque[Operations | None] = deque(maxlen=_MAX_OPERATION_LIST_COUNT)
+        """Of the commits since the oldest running trial began, newest first. Their rows can be large."""
+
+    def begin_trial(self) -> int:
+        """Keep the lock sets and operations of later commits until `end_trial` gets the result."""
+        self.reader_count += 1
+        self._trial_positions.append(self.position)
+        return self.position
+
+    def end_trial(self, position: int) -> None:
+        self.reader_count -= 1
+        self._trial_positions.remove(position)
+        needed_count = self.position - min(self._trial_positions, default=self.position)
+        while len(self._operations) > needed_count:
+            self._operations.pop()
+
+    def add_commit(self, locks: LockSet, operations: Operations | None = None) -> None:
+        """`operations` are None unless they are all that the commit did."""
+        self.position += 1
+        self._lock_sets.appendleft(ComparedLocks(locks))
+        if self._trial_positions:
+            self._operations.appendleft(operations)
+        self._key_count += len(locks) + 1
+        while self._key_count > (_MAX_KEY_COUNT if self.reader_count else _MAX_IDLE_KEY_COUNT):
+            evicted = self._lock_sets.pop().locks
+            self._key_count -= len(evicted) + 1
+            position = self.position - len(self._lock_sets)
+            self._evicted_positions.update(dict.fromkeys(_iterate_name_modes(evicted), position))
+
+    def is_stale(self, locks: LockSet, snapshot_position: int, protected: LockSet) -> bool:
+        """Return whether a commit after `snapshot_position` conflicts with `locks`.
+
+        A commit's read lock counts too: it is all that a new child row shares with its parent's deletion.
+        The reader has held `protected` since that position. For an evicted commit, keys of one name conflict.
+        """
+        commit_count = self.position - snapshot_position
+        if commit_count <= 0:
+            return False
+        if protected:
+            locks = select_missing(locks, protected)
+        if snapshot_position < self._start_position:
+            return any(locks.values())
+        if commit_count > len(self._lock_sets) and any(
+            self._evicted_positions.get((name, WRITE if mode == READ else READ), 0) > snapshot_position
+            for name, mode in _iterate_name_modes(locks)
+        ):
+            return True
+        compared = ComparedLocks(locks)
+        return any(compared.has_conflict(other) for other in islice(self._lock_sets, commit_count))
+
+    def list_conflicting_operations(self, locks: LockSet, snapshot_position: int) -> Operations | None:
+        """Return the operations of the commits that make `locks` stale, or None if some are unknown."""
+        commit_count, compared = self.position - snapshot_position, ComparedLocks(locks)
+        result: Operations = []
+        if commit_count > len(self._lock_sets):
+            return None
+        for other, operations in islice(zip_longest(self._lock_sets, self._operations), max(commit_count, 0)):
+            if compared.has_conflict(other):
+                if operations is None:
+                    return None
+                result += operations
+        return result
+
+
+def _iterate_name_modes(locks: LockSet) -> Iterator[tuple[str, int]]:
+    """Yield the name of each key, or of the keys that a span covers, with READ and WRITE separately."""
+    for name, mode in {(key[1] if key[0] == SPAN else key[0], mode) for key, mode in locks.items() if mode}:
+        yield from ((name, bit) for bit in (READ, WRITE) if mode & bit)

@@ -1,0 +1,113 @@
+"""Prints a report for a person and saves it for a program."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from rich.console import Console
+from rich.table import Column, Table
+
+from dejima.verification.bench.parameters import BenchmarkError
+from dejima.verification.bench.report import PERCENTILES, Report
+from dejima.verification.bench.workload import SHARED_CLASSES
+
+MIN_PRINTED_TREND_INTERVAL_SECONDS = 6.0
+PRINTED_PHASES = ("before", "fault_from_1s", "after_from_5s")
+
+
+def publish_report(report: Report, json_file: Path | None) -> None:
+    """Print and save `report`, then raise `BenchmarkError` if its run failed verification."""
+    save_report(report, json_file)
+    console = Console(markup=False, highlight=False, soft_wrap=True)
+    console.print(_create_latency_table(report))
+    for name, entry in report["classes"].items():
+        for error, count in entry.get("unwarranted_refusals", {}).get("errors", {}).items():
+            console.print(f"{name}: {count} unwarranted refusals: {error}")
+    for role, usage in report.get("roles", {}).items():
+        console.print(
+            f"{role} x{usage['node_count']}: {usage['cpu_seconds']} CPU s "
+            f"(busiest {usage['max_cpu_seconds']}), at most {usage['max_resident_mb']} MB each"
+        )
+    generator = report["generator"]
+    console.print(
+        f"load generator x{generator['process_count']}: {generator['cpu_seconds']} CPU s, "
+        f"scheduling lag p99 {generator['scheduling_lag']['p99_ms']} ms"
+    )
+    if blocked_count := generator["blocked_arrival_count"]:
+        console.print(
+            f"{blocked_count} arrivals waited for a free vehicle, which counts as latency; raise --scale"
+        )
+    if machine := report.get("machine"):
+        console.print("{core_count} cores: {cpu_percent}% busy, {steal_percent}% steal".format_map(machine))
+    if "trend" in report and report["trend"]["interval_seconds"] >= MIN_PRINTED_TREND_INTERVAL_SECONDS:
+        console.print("\n".join(_describe_trend(report["trend"])))
+    for impact in filter(None, (report.get("fault"), *report.get("fault_windows", ()))):
+        console.print(_create_phase_table(impact))
+    if "setup_seconds" in report:
+        console.print(f"setup: {report['setup_seconds']} s, verification: {report['report_seconds']} s")
+    console.print(f"committed shared writes: {report['committed_per_second']}/s")
+    require_verified(report)
+    console.print("verified", style="green")
+
+
+def publish_verdict(report: Report, json_file: Path | None) -> None:
+    """Print and save a report of the history checker, then raise `BenchmarkError` if it has a violation."""
+    save_report(report, json_file)
+    for section in ("faults", "evidence", "refusals", "violation_counts"):
+        if counts := report.get(section):
+            print(f"{section}: {', '.join(f'{name}={count}' for name, count in sorted(counts.items()))}")
+    if reads := report["stale_direct_reads"]:
+        print(
+            f"warning: {len(reads)} direct reads showed an old prefix of a standby's file or a replaced disk"
+        )
+    require_verified(report)
+    print("no violation")
+
+
+def save_report(report: Report, json_file: Path | None) -> None:
+    if json_file is not None:
+        json_file.parent.mkdir(parents=True, exist_ok=True)
+        json_file.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+
+
+def require_verified(report: Report) -> None:
+    if not report["verified"]:
+        violations = "\n  ".join(report["violations"])
+        raise BenchmarkError(
+            f"verification failed, violation_count={report['violation_count']}:\n  {violations}"
+        )
+
+
+def _describe_trend(trend: Report) -> Iterator[str]:
+    for name in SHARED_CLASSES:
+        yield f"{name} p99_ms per {trend['interval_seconds']:g} s: {trend['p99_ms'][name]}"
+    for measure, growth in trend.get("max_growth", {}).items():
+        yield f"{measure} grew most at {growth['process']}: {trend[measure].get(growth['process'])}"
+
+
+def _create_phase_table(impact: Report) -> Table:
+    title = f"Fault of {impact['node']} at {impact['at_seconds']:g} s: p50_ms/p99_ms/infinite_count"
+    table = Table("", *PRINTED_PHASES, title=title, box=None)
+    for relation, phases in sorted(impact["phases"].items()):
+        cells = (
+            "{p50_ms:.0f}/{p99_ms:.0f}/{infinite_count}".format_map(phases[name]) if name in phases else ""
+            for name in PRINTED_PHASES
+        )
+        table.add_row(relation, *cells)
+    return table
+
+
+def _create_latency_table(report: Report) -> Table:
+    headers = ("count", "rejected", "infinite", "peers", *PERCENTILES)
+    table = Table(
+        "", *(Column(header, justify="right") for header in headers), box=None, padding=(0, 0, 0, 1)
+    )
+    details = {f" {name}": entry for name, entry in report["types"].items() if name not in report["classes"]}
+    rows = {"standard": report["classes"]["standard"]} | details | report["classes"]
+    rows |= {f"SQL {name}": entry for name, entry in report.get("sql_port", {}).items()}
+    for name, entry in rows.items():
+        if entry["count"]:
+            counts = (entry["count"], entry["outcomes"]["rejected"], entry["infinite_count"])
+            latencies = (f"{entry[percentile]:.1f}" for percentile in PERCENTILES)
+            table.add_row(name, *map(str, counts), str(entry["mean_participants"] or ""), *latencies)
+    return table

@@ -1,0 +1,135 @@
+"""A cluster on this machine whose processes and links can be stopped."""
+
+import os
+import signal
+from collections import Counter
+from collections.abc import Collection, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
+from itertools import permutations
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from dejima.config.launch import Launch
+from dejima.config.peer import load_peer
+from dejima.tools.alliance_cache import load_cached_alliance
+from dejima.tools.cluster import prepare_cluster, start_prepared_nodes, stop_cluster
+from dejima.tools.manifest import RunDirectory, write_generated_file
+from dejima.tools.plan import read_plan
+from dejima.tools.processes import get_running_pid, stop_processes
+from dejima.verification.history.faults.proxy import Link, Proxy
+from dejima.verification.history.records import HistoryError
+
+WORKER_MODULE = "dejima.server.workers"
+
+
+class LocalCluster:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.run_directory = RunDirectory(directory)
+        self.manifest = prepare_cluster(directory)
+        self.linked_nodes = [*self.manifest.witnesses, *self.manifest.peers]
+        """The nodes that a partition can separate."""
+        self._proxy: Proxy | None = None
+        self._blocked_links: Counter[Link] = Counter()
+        self._delay_microseconds: Counter[Link] = Counter()
+
+    def list_worker_peers(self) -> list[str]:
+        """Return the peers that have HTTP workers."""
+        alliance = load_cached_alliance(self.directory)
+        return [
+            name for name in self.manifest.peers if load_peer(self.directory, alliance, name).http_workers
+        ]
+
+    def list_process_names(self) -> dict[int, str]:
+        """Return the name of each running node and proxy process, by pid."""
+        pids = {name: get_running_pid(self.run_directory.get_pid_file(name)) for name in self.manifest.nodes}
+        if self._proxy is not None:
+            pids |= {f"proxy/{process.pid}": process.pid for process in self._proxy.processes}
+        return {pid: name for name, pid in pids.items() if pid is not None}
+
+    def insert_proxy(self, nodes: Collection[str]) -> None:
+        """Relay every link of `nodes`, for `block_links` and `delay_links`. No node may be running yet."""
+        plan = read_plan(self.directory)
+        self._proxy = Proxy(
+            {
+                (sender, receiver): plan.nodes[receiver].ports[0]
+                for sender, receiver in permutations(self.linked_nodes, 2)
+                if sender in nodes or receiver in nodes
+            }
+        )
+
+    def start_nodes(self, names: Collection[str]) -> None:
+        """Start those of `names` that are not running, without waiting for them."""
+        if self._proxy is not None:
+            for name in names:
+                self._redirect_links(name, self._proxy)
+        start_prepared_nodes(self.directory, list(names))
+
+    def close(self) -> None:
+        stop_cluster(self.directory)
+        if self._proxy is not None:
+            self._proxy.close()
+
+    def get_pid(self, name: str) -> int:
+        pid = get_running_pid(self.run_directory.get_pid_file(name))
+        if pid is None:
+            raise HistoryError(f"{name} exited without a fault; see {self.run_directory.get_log_file(name)}")
+        return pid
+
+    def restart_node(self, name: str) -> None:
+        """Kill and start a node that a fault may have made exit."""
+        stop_processes([self.run_directory.get_pid_file(name)], signal.SIGKILL)
+        self.start_nodes([name])
+
+    @contextmanager
+    def stop_nodes(self, names: Collection[str], signal_number: int = signal.SIGKILL) -> Iterator[None]:
+        """Raises `HistoryError` if a node has exited by itself, which its restart would conceal."""
+        for name in names:
+            self.get_pid(name)
+        stop_processes(map(self.run_directory.get_pid_file, names), signal_number)
+        yield
+        self.start_nodes(names)
+
+    @contextmanager
+    def kill_worker(self, name: str) -> Iterator[None]:
+        for child in psutil.Process(self.get_pid(name)).children():
+            with suppress(psutil.NoSuchProcess):
+                if WORKER_MODULE in child.cmdline():
+                    child.kill()
+                    break
+        else:
+            raise HistoryError(f"{name} has no HTTP worker to kill")
+        yield
+
+    @contextmanager
+    def pause_node(self, name: str) -> Iterator[None]:
+        pid = self.get_pid(name)
+        os.kill(pid, signal.SIGSTOP)
+        os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        yield
+        os.kill(pid, signal.SIGCONT)
+
+    def block_links(self, links: list[Link]) -> AbstractContextManager[None]:
+        return self._impair_links(self._blocked_links, Counter(links))
+
+    def delay_links(self, links: list[Link], microseconds: int) -> AbstractContextManager[None]:
+        return self._impair_links(self._delay_microseconds, Counter(dict.fromkeys(links, microseconds)))
+
+    @contextmanager
+    def _impair_links(self, totals: Counter[Link], amounts: Counter[Link]) -> Iterator[None]:
+        assert self._proxy is not None
+        totals += amounts
+        self._proxy.configure_links(self._blocked_links, self._delay_microseconds)
+        yield
+        totals -= amounts
+        self._proxy.configure_links(self._blocked_links, self._delay_microseconds)
+
+    def _redirect_links(self, name: str, proxy: Proxy) -> None:
+        launch_file = self.run_directory.get_launch_file(name)
+        launch: Launch = msgspec.json.decode(launch_file.read_bytes(), type=Launch)
+        launch.alliance.addresses.update(
+            (receiver, address) for (sender, receiver), address in proxy.addresses.items() if sender == name
+        )
+        write_generated_file(launch_file, launch, durable=False)

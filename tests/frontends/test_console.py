@@ -1,0 +1,229 @@
+"""The console in a browser, in front of a scripted peer and of real processes."""
+
+import re
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from itertools import count
+
+import psycopg
+import pytest
+from msgspec.structs import replace
+from playwright.sync_api import expect, sync_playwright
+
+from dejima.client import Client, ClientError
+from dejima.config.model import Group
+from dejima.model.transactions import Outcome, Status
+from tests.frontends.stub_peer import READ_TOKEN, WAIT_SECONDS, WRITE_TOKEN, StubPeer, create_refusal
+from tests.frontends.test_credentials import write_credentials
+from tests.support.alliances import create_item_alliance
+from tests.support.deployments import invoke_command
+from tests.support.replicas import REPLICAS, create_replicated_alliance, wait_until_in_sync
+from tests.support.storage import list_storage_parts
+
+OPENSSL_COMMAND = "openssl req -x509 -newkey rsa -nodes -days 5 -subj /CN=a -keyout short.pem -out short.pem"
+MARKUP = "<img src=x onerror=alert(1)>"
+
+
+@pytest.fixture(scope="module")
+def browser():
+    executable = shutil.which("chromium") or shutil.which("google-chrome") or pytest.skip("needs Chromium")
+    expect.set_options(timeout=WAIT_SECONDS * 1000)
+    with sync_playwright() as playwright, playwright.chromium.launch(executable_path=executable) as browser:
+        yield browser
+
+
+@pytest.fixture
+def page(browser):
+    script_errors = []
+    with closing(browser.new_page(ignore_https_errors=True)) as page:
+        page.on("pageerror", lambda error: script_errors.append(error))
+        yield page
+    assert script_errors == []
+
+
+def sign_in(page, token=READ_TOKEN, url=None):
+    if url is not None:
+        page.goto(f"{url}/console/")
+    page.get_by_label("Client token").fill(token)
+    page.get_by_role("button", name="Sign in").click()
+
+
+def record_outcome(peer, outcome):
+    peer.outcomes.append(outcome)
+    with Client(peer.url, WRITE_TOKEN) as client, suppress(ClientError):
+        client.execute_statement("UPDATE cab")
+
+
+def test_sign_in_and_out_over_https(page, tmp_path):
+    requested_urls = []
+    page.on("request", lambda request: requested_urls.append(request.url))
+    with closing(StubPeer(**write_credentials(tmp_path / "tls")[1])) as peer:
+        sign_in(page, "wrong", peer.url)
+        expect(page.get_by_role("alert")).to_contain_text("no valid bearer token")
+        sign_in(page, f"“{READ_TOKEN}”")
+        expect(page.get_by_role("alert")).to_contain_text("without quotation marks")
+        page.reload()
+        sign_in(page)
+        expect(page.locator("#state .healthy")).to_contain_text("ready")
+        assert "unrelated" not in page.content()
+        page.get_by_role("button", name="Sign out").click()
+        assert "fleet" not in page.content()
+        page.reload()
+        expect(page.get_by_label("Client token")).to_be_visible()
+    assert all(url.startswith(peer.url) for url in requested_urls)
+
+
+def test_peer_that_takes_no_writes_shows_nothing_as_healthy(page, peer):
+    sign_in(page, url=peer.url)
+    for state in ("fenced", "resynchronizing", "mirror_unavailable"):
+        peer.status.state = state
+        page.reload()
+        expect(page.locator("#state .failed")).to_contain_text(state)
+        assert page.locator(".healthy").count() == 0
+
+
+def test_timeline_explains_each_transaction_and_keeps_text_as_text(page, peer):
+    sign_in(page, url=peer.url)
+    page.get_by_label("Transaction id").fill("t1")
+    expect(page.locator("#timeline")).to_contain_text("t1 is not among the last 0 outcomes")
+    record_outcome(peer, Outcome(Status.COMMITTED, "t1", timeline=(10.0, 10.125, 10.375, 10.875, 11.0)))
+    record_outcome(peer, Outcome(Status.COMMITTED, "t1"))
+    record_outcome(peer, replace(create_refusal(Status.REJECTED, message=MARKUP), transaction_id="t2"))
+    button = page.locator("#refusals").get_by_role("button", name="t2")
+    expect(button).to_be_visible()
+    expect(page.locator("#timeline")).to_contain_text("apply500 ms")
+    button.click()
+    expect(page.locator("#timeline")).to_contain_text(f"t2 rejected at fleet: {MARKUP}")
+
+    page.evaluate("getSelection().selectAllChildren(document.querySelector('#groups td'))")
+    record_outcome(peer, create_refusal(Status.REJECTED))
+    peer.status.position = 1234
+    expect(page.locator("#summary")).to_contain_text(re.compile("Commits per second0.*Position1,234"))
+    expect(button).to_be_focused()
+    assert "pool" in page.evaluate("getSelection().toString()")
+    assert page.locator("img").count() == 0
+
+
+def test_many_groups_are_legible_on_a_phone_with_the_failed_one_first(page, peer):
+    groups = {f"rides_of_fleet_{index}": Group(("fleet", f"fleet_{index}"), {}) for index in range(24)}
+    peer.alliance = replace(peer.alliance, groups=groups)
+    peer.status.unreachable_nodes, peer.status.hot_keys = ["fleet_17"], [("zone (id=1)", "fleet")]
+    page.set_viewport_size({"width": 360, "height": 700})
+    sign_in(page, url=peer.url)
+
+    expect(page.locator("#groups td").first).to_have_text("✕ rides_of_fleet_17")
+    expect(page.locator("#group-count")).to_have_text("23 of 24 take writes")
+    expect(page.locator("#state .failed")).to_contain_text("degraded")
+    expect(page.get_by_text("zone (id=1)")).to_have_count(1)
+    assert min(label.bounding_box()["height"] for label in page.locator("#groups span, svg text").all()) >= 12
+    assert page.evaluate("document.documentElement.scrollWidth") <= 360
+
+
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_outages_of_an_idle_member_are_shown(page, start_alliance, postgresql_peers):
+    cluster = start_alliance(create_item_alliance("ab"))
+    entry, witnesses = cluster.manifest.peers["a"], list(cluster.manifest.witnesses)
+    sign_in(page, entry.token, entry.http_url)
+    expect(page.locator("#rate-chart polyline.primary").first).to_be_attached()
+
+    cluster.pause_node("a")
+    expect(page.locator("#state .failed")).to_contain_text("no answer since")
+    assert page.locator(".healthy").count() == 0
+    cluster.resume_node("a")
+    expect(page.locator("#rate-chart polyline.primary").nth(1)).to_be_attached()
+
+    for witness in witnesses[:2]:
+        cluster.kill_node(witness)
+    expect(page.locator("#state .failed")).to_contain_text("no witness majority")
+
+
+@pytest.mark.parametrize("postgresql_peers", [("a",)], indirect=True)
+def test_real_commits_and_rejections_are_counted_and_explained(page, start_alliance, postgresql_peers):
+    alliance = create_item_alliance("ab")
+    alliance.get_share("b", "ab")["reject"] = [{"when": "new.value < 0", "message": "negative value"}]
+    cluster = start_alliance(alliance)
+    entry, poll_numbers, assignments = cluster.manifest.peers["a"], count(), ["value + 1"]
+
+    def update_item(key):
+        return cluster.submit_transaction(
+            "ab"[key % 2], f"UPDATE item SET value = {assignments[-1]} WHERE id = {key}"
+        )
+
+    def write_before_poll(route):
+        """The polls appear to be one second apart, with ten concurrent writes in between."""
+        with ThreadPoolExecutor(10) as pool:
+            list(pool.map(update_item, range(1, 11)))
+        overview = cluster.send_request("a", "GET", route.request.url.removeprefix(entry.http_url)).json()
+        route.fulfill(json=overview | {"time": next(poll_numbers)})
+
+    page.route("**/overview?*", write_before_poll)
+    sign_in(page, entry.token, entry.http_url)
+    expect(page.locator("#summary dd").first).to_have_text("10")
+    assignments.append("-1")
+    expect(page.locator("#summary dd").first).to_have_text("0")
+    page.unroute_all(behavior="wait")
+
+    page.get_by_label("Transaction id").fill(update_item(2)["transaction_id"])
+    expect(page.locator("#timeline")).to_contain_text("rejected at b: negative value")
+    with psycopg.connect(entry.sql_url) as connection:
+        connection.execute("UPDATE item SET value = 5")
+        connection.commit()
+        page.get_by_label("Transaction id").fill(
+            *connection.execute("SHOW dejima.last_transaction_id").fetchone()
+        )
+    expect(page.locator("#timeline")).to_contain_text(re.compile("committed.*decide.*confirm"))
+
+
+def test_deployed_peer_shows_its_expiry_fence_and_resynchronization_over_https(page, start_alliance):
+    alliance = create_item_alliance("ab")
+    alliance.peers["a"]["client_certificate_file"] = "node.pem"
+    cluster = start_alliance(alliance, deployed=True)
+    cluster.commit_transaction("a", "UPDATE item SET value = 1")
+    token = invoke_command("token", "create", cluster.directory / "a", "a", "--read-only")
+    subprocess.run(OPENSSL_COMMAND.split(), cwd=cluster.get_private_directory("a"), check=True)
+    cluster.reload_node("a")
+    sign_in(page, token, cluster.manifest.peers["a"].http_url)
+    for file, finding in (("short.pem", "certificate expires on"), ("node.pem", "None")):
+        cluster.alliance.peers["a"]["client_certificate_file"] = file
+        cluster.write_configuration("a")
+        cluster.reload_node("a")
+        expect(page.locator("#findings")).to_contain_text(finding)
+
+    cluster.stop_node("a")
+    for name in ("log", "mirror"):
+        list_storage_parts(cluster, "a")[name].restore_copy(None)
+    cluster.start_node("a", wait=False)
+    expect(page.locator("#state .failed")).to_contain_text("fenced")
+    assert page.locator(".healthy").count() == 0
+
+    cluster.stop_node("a")
+    cluster.stop_node("b")
+    invoke_command("peer", "resynchronize", cluster.directory / "a", "a")
+    cluster.start_node("a", wait=False)
+    expect(page.locator("#state .failed")).to_contain_text("resynchronizing")
+    assert page.locator(".healthy").count() == 0
+    cluster.start_node("b", wait=False)
+    expect(page.locator("#state .healthy")).to_contain_text("ready")
+
+
+def test_standby_shows_its_role_until_it_takes_over(page, start_alliance):
+    cluster = start_alliance(create_replicated_alliance(1, min_log_copies=1))
+    primary = wait_until_in_sync(cluster, REPLICAS[:2])
+    [standby] = set(REPLICAS[:2]) - {primary}
+    sign_in(page, cluster.manifest.peers["a"].token, cluster.manifest.nodes[standby].http_url)
+    expect(page.locator("#state")).to_contain_text("standby")
+    assert page.locator(".healthy").count() == 0
+
+    cluster.kill_node(primary)
+    expect(page.locator("#findings")).to_contain_text("a has no standby that could take over")
+    expect(page.locator("#state .failed")).to_contain_text("degraded")
+
+
+def test_group_takes_no_writes_while_the_database_of_a_partner_fails(page, peer):
+    peer.alliance = replace(peer.alliance, groups={name: Group(("fleet", name), {}) for name in "ab"})
+    peer.status.nodes_with_database_problem = ["b"]
+    sign_in(page, url=peer.url)
+
+    expect(page.locator("#group-count")).to_have_text("1 of 2 take writes")
