@@ -24,20 +24,23 @@ from tests.support.members import AuditedMember
 
 BACKENDS = ["sqlite", "postgresql"]
 LOG_TAIL_LENGTH = 4000
-SLOWEST_FILES = (
-    "tests/verification/bench/test_runs.py",
-    "tests/engine/test_view_deltas.py",
-    "tests/frameworks/test_frameworks.py",
-    "tests/verification/history/test_commands.py",
-    "tests/operations/test_mirror_process.py",
-    "tests/operations/test_reconfigure.py",
-    "tests/operations/test_recovery.py",
-    "tests/backends/postgresql/test_cached_rows.py",
-    "tests/promises/test_cascades.py",
+SLOWEST_PATHS = (
+    "tests/operations/test_restored_",
     "tests/protocol/test_simulation.py",
-    "tests/replication/test_failover.py",
+    "tests/frontends/postgresql_relay/test_rights.py",
+    "tests/frontends/postgresql_relay/test_prepared_transactions.py",
     "tests/replication/test_schedules.py",
+    "tests/replication/test_failover.py",
+    "tests/backends/postgresql/test_former_primary.py",
+    "tests/engine/test_view_deltas.py",
+    "tests/operations/",
+    "tests/protocol/",
+    "tests/replication/",
+    "tests/frontends/postgresql_relay/",
+    "tests/backends/",
+    "tests/promises/",
 )
+"""Prefixes of test ids, in the order in which their files start."""
 
 
 def pytest_addoption(parser):
@@ -45,8 +48,8 @@ def pytest_addoption(parser):
 
 
 def pytest_collection_modifyitems(items):
-    """Start with `SLOWEST_FILES`, so that all workers finish at about the same time."""
-    items.sort(key=lambda item: not item.nodeid.startswith(SLOWEST_FILES))
+    """Start with `SLOWEST_PATHS`, so that all workers finish at about the same time."""
+    items.sort(key=lambda item: [not item.nodeid.startswith(prefix) for prefix in SLOWEST_PATHS])
 
 
 def pytest_sessionfinish(session):
