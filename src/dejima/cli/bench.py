@@ -79,6 +79,9 @@ FaultText = Annotated[
 DelayMs = Annotated[
     float, Option(min=0, help="What a `delay` fault adds to the round trip of the node's links.")
 ]
+RoundTripMs = Annotated[
+    float, Option(min=0, max=10_000, help="Delay every link between nodes by this round trip.")
+]
 Retries = Annotated[
     bool,
     Option("--retry", help="Repeat `unavailable` and `overloaded` requests with backoff, until --timeout."),
@@ -135,6 +138,7 @@ def run_gimlet(
     burst: BurstText = None,
     fault: FaultText = None,
     delay_ms: DelayMs = DEFAULT_DELAY_MS,
+    round_trip_ms: RoundTripMs = 0,
     bucket_ms: BucketMs = 1000,
     directory: OutputDirectory = None,
     generate_only: GenerateOnly = False,
@@ -170,6 +174,7 @@ def run_gimlet(
         generate_only,
         processes,
         _parse_fault(fault, delay_ms, load),
+        round_trip_ms,
         bucket_ms,
         json_file,
     )
@@ -204,6 +209,7 @@ def run_chain(
     processes: Processes = 0,
     fault: FaultText = None,
     delay_ms: DelayMs = DEFAULT_DELAY_MS,
+    round_trip_ms: RoundTripMs = 0,
     bucket_ms: BucketMs = 1000,
     directory: OutputDirectory = None,
     generate_only: GenerateOnly = False,
@@ -229,6 +235,7 @@ def run_chain(
         generate_only,
         processes,
         _parse_fault(fault, delay_ms, load),
+        round_trip_ms,
         bucket_ms,
         json_file,
     )
@@ -412,6 +419,7 @@ def _run_locally(
     generate_only: bool,
     process_count: int,
     fault: Fault | None,
+    round_trip_ms: float,
     bucket_ms: int,
     json_file: Path | None,
 ) -> None:
@@ -422,6 +430,8 @@ def _run_locally(
     if generate_only:
         if directory is None:
             raise BenchmarkError("--generate-only requires --directory")
+        if round_trip_ms:
+            raise BenchmarkError("--round-trip-ms applies to a whole run, and not to --generate-only")
         return generate_directory(parameters, directory)
     report = run_benchmark(
         parameters,
@@ -430,6 +440,7 @@ def _run_locally(
         process_count=process_count,
         fault=fault,
         bucket_seconds=bucket_ms / 1000,
+        round_trip_ms=round_trip_ms,
     )
     publish_report(report, json_file)
 

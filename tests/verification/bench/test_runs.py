@@ -1,6 +1,7 @@
 """The benchmark commands on real clusters."""
 
 import json
+import math
 import subprocess
 import sys
 from contextlib import closing
@@ -103,6 +104,16 @@ def test_chain_verifies_with_rejections_and_a_killed_origin(tmp_path):
     assert outcomes["committed"] > 0
     assert outcomes["rejected"] > 0
     assert report["fault"]["node"] == "origin_1"
+
+
+def test_round_trip_delays_every_hop_of_the_chain(tmp_path):
+    options = ["--rows=10", "--clients=1", "--duration=1", "--warmup=0", "--round-trip-ms=20"]
+    report = run_verified(tmp_path, "chain", *options)
+
+    assert (report["classes"]["standard"]["p50_ms"] or math.inf) > 5 * 10
+    assert report["proxy"]["round_trip_ms"] == 20
+    assert report["proxy"]["chunk_count"] > 0
+    assert not any(name.startswith("proxy") for name in report["processes"])
 
 
 @pytest.mark.parametrize(

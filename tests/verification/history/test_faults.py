@@ -1,7 +1,9 @@
 """The faults take effect, and the schedule stays within what an alliance tolerates."""
 
+import math
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from random import Random
 
@@ -12,6 +14,7 @@ from dejima.tools.manifest import Manifest, NodeEntry, PeerEntry
 from dejima.verification.history.faults.disks import DiskCopies
 from dejima.verification.history.faults.kinds import DATA_LOSS_KINDS, FaultKind
 from dejima.verification.history.faults.proxy import Proxy
+from dejima.verification.history.faults.relay import CHUNK_BYTES
 from dejima.verification.history.faults.schedule import draw_round
 
 MANIFEST = Manifest(
@@ -79,6 +82,34 @@ def test_delayed_data_arrives_late_and_in_order_when_the_delay_ends():
         proxy.configure_links([], {})
         app.sendall(b"3")
         assert fleet.recv(2, socket.MSG_WAITALL) == b"23"
+
+
+def test_proxy_delivers_more_data_than_the_socket_buffers_hold_before_the_disconnection():
+    data = Random(1).randbytes(20_000_000)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        closing(Proxy({("app", "fleet"): listener.getsockname()[1]})) as proxy,
+        socket.create_connection(parse_address(proxy.addresses["app", "fleet"])) as app,
+        listener.accept()[0] as fleet,
+        ThreadPoolExecutor() as executor,
+    ):
+        proxy.configure_links([], {("app", "fleet"): 1000})
+        proxy.measure_interval(0, math.inf)
+        executor.submit(app.sendall, data).add_done_callback(lambda _: app.close())
+        assert fleet.makefile("rb").read() == data
+        [statistics] = proxy.fetch_statistics()
+        assert statistics.lateness_counts.total() >= len(data) / CHUNK_BYTES
+        assert statistics.cpu_seconds > 0
+
+
+def test_proxy_closes_a_connection_that_its_target_refuses():
+    with socket.socket() as unlistening:
+        unlistening.bind(("127.0.0.1", 0))
+        with (
+            closing(Proxy({("app", "fleet"): unlistening.getsockname()[1]})) as proxy,
+            socket.create_connection(parse_address(proxy.addresses["app", "fleet"])) as app,
+        ):
+            assert app.recv(1) == b""
 
 
 def test_disk_is_replaced_by_an_old_copy_or_an_empty_directory(tmp_path):

@@ -33,6 +33,11 @@ def publish_report(report: Report, json_file: Path | None) -> None:
         f"load generator x{generator['process_count']}: {generator['cpu_seconds']} CPU s, "
         f"scheduling lag p99 {generator['scheduling_lag']['p99_ms']} ms"
     )
+    if proxy := report.get("proxy"):
+        console.print(
+            "proxy x{process_count} for {round_trip_ms:g} ms round trips: {cpu_seconds} CPU s, each hop late "
+            "by p50 {lateness[p50_ms]} ms, p99 {lateness[p99_ms]} ms".format_map(proxy)
+        )
     if blocked_count := generator["blocked_arrival_count"]:
         console.print(
             f"{blocked_count} arrivals waited for a free vehicle, which counts as latency; raise --scale"

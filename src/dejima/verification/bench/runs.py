@@ -19,6 +19,7 @@ from dejima.verification.bench.fault_impact import summarize_impact
 from dejima.verification.bench.faults import inject_fault
 from dejima.verification.bench.gimlet.participants import read_participants
 from dejima.verification.bench.history import read_history
+from dejima.verification.bench.link_delay import count_proxy_processes, summarize_proxy
 from dejima.verification.bench.load import run_shards
 from dejima.verification.bench.parameters import (
     BenchmarkError,
@@ -52,17 +53,24 @@ def run_benchmark(
     process_count: int = 0,
     fault: Fault | None = None,
     bucket_seconds: float = 1.0,
+    round_trip_ms: float = 0.0,
 ) -> Report:
     """Run on a new cluster in `directory`, by default a temporary one. `process_count=0` follows the rate."""
     setup_time = time.monotonic()
     with create_cluster(parameters, directory) as cluster:
         if fault is not None:
-            _prepare_fault(cluster, fault)
+            _validate_fault(cluster, fault)
             load = replace(load, has_faults=True)
+        if round_trip_ms:
+            cluster.insert_proxy(cluster.linked_nodes, round_trip_ms, count_proxy_processes(load))
+        elif fault is not None and fault.kind in LINK_KINDS:
+            cluster.insert_proxy([fault.node])
         start_all_nodes(cluster)
         measurements: Report = {"setup_seconds": round(time.monotonic() - setup_time, 1)}
         print(f"Running for {load.warmup_seconds:g} + {load.duration_seconds:g} s", file=sys.stderr)
         measurements |= _apply_load(cluster, load, process_count, fault)
+        if round_trip_ms and cluster.proxy:
+            measurements["proxy"] = summarize_proxy(cluster.proxy.fetch_statistics(), round_trip_ms)
         print("Verifying", file=sys.stderr)
         histories, split_peer = [cluster.directory / "history"], fault.node if fault else None
         return create_report(cluster.directory, histories, bucket_seconds, split_peer) | measurements
@@ -132,24 +140,25 @@ def create_report(
     return report | {"report_seconds": round(time.monotonic() - start_time, 1)}
 
 
-def _prepare_fault(cluster: LocalCluster, fault: Fault) -> None:
+def _validate_fault(cluster: LocalCluster, fault: Fault) -> None:
     nodes = list_targets(fault.kind, cluster.manifest)
     if fault.node not in nodes:
         raise BenchmarkError(f"fault node {fault.node!r} is not one of {', '.join(nodes)}")
     for voter in fault.voters:
         if voter not in cluster.manifest.peers:
             raise BenchmarkError(f"fault voter {voter!r} is not one of {', '.join(cluster.manifest.peers)}")
-    if fault.kind in LINK_KINDS:
-        cluster.insert_proxy([fault.node])
 
 
 def _apply_load(cluster: LocalCluster, load: Load, process_count: int, fault: Fault | None) -> Report:
     shards = list_shards(load, process_count)
     directory = cluster.directory
     with run_shards(directory, directory / "history", load, shards) as running_load:
+        start_time = running_load.start_time + load.warmup_seconds
+        if cluster.proxy:
+            cluster.proxy.measure_interval(start_time, start_time + load.duration_seconds)
         if fault is None:
             return {}
-        entry = inject_fault(cluster, fault, running_load.start_time + load.warmup_seconds)
+        entry = inject_fault(cluster, fault, start_time)
     window = FaultWindow(fault.node, entry["at_seconds"], entry["duration_seconds"])
     return {
         "fault": entry

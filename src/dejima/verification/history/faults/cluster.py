@@ -18,7 +18,8 @@ from dejima.tools.cluster import prepare_cluster, start_prepared_nodes, stop_clu
 from dejima.tools.manifest import RunDirectory, write_generated_file
 from dejima.tools.plan import read_plan
 from dejima.tools.processes import get_running_pid, stop_processes
-from dejima.verification.history.faults.proxy import Link, Proxy
+from dejima.verification.history.faults.proxy import Proxy
+from dejima.verification.history.faults.relay import Link
 from dejima.verification.history.records import HistoryError
 
 WORKER_MODULE = "dejima.server.workers"
@@ -31,7 +32,7 @@ class LocalCluster:
         self.manifest = prepare_cluster(directory)
         self.linked_nodes = [*self.manifest.witnesses, *self.manifest.peers]
         """The nodes that a partition can separate."""
-        self._proxy: Proxy | None = None
+        self.proxy: Proxy | None = None
         self._blocked_links: Counter[Link] = Counter()
         self._delay_microseconds: Counter[Link] = Counter()
 
@@ -45,32 +46,38 @@ class LocalCluster:
     def list_process_names(self) -> dict[int, str]:
         """Return the name of each running node and proxy process, by pid."""
         pids = {name: get_running_pid(self.run_directory.get_pid_file(name)) for name in self.manifest.nodes}
-        if self._proxy is not None:
-            pids |= {f"proxy/{process.pid}": process.pid for process in self._proxy.processes}
+        if self.proxy is not None:
+            pids |= {f"proxy/{process.pid}": process.pid for process in self.proxy.processes}
         return {pid: name for name, pid in pids.items() if pid is not None}
 
-    def insert_proxy(self, nodes: Collection[str]) -> None:
-        """Relay every link of `nodes`, for `block_links` and `delay_links`. No node may be running yet."""
+    def insert_proxy(
+        self, nodes: Collection[str], round_trip_ms: float = 0.0, min_process_count: int = 1
+    ) -> None:
+        """Relay every link of `nodes`, for `block_links` and `delay_links`. No node may be running yet.
+
+        Each of these links has `round_trip_ms`, to which `delay_links` adds.
+        """
         plan = read_plan(self.directory)
-        self._proxy = Proxy(
-            {
-                (sender, receiver): plan.nodes[receiver].ports[0]
-                for sender, receiver in permutations(self.linked_nodes, 2)
-                if sender in nodes or receiver in nodes
-            }
-        )
+        target_ports = {
+            (sender, receiver): plan.nodes[receiver].ports[0]
+            for sender, receiver in permutations(self.linked_nodes, 2)
+            if sender in nodes or receiver in nodes
+        }
+        self.proxy = Proxy(target_ports, min_process_count)
+        self._delay_microseconds += Counter(dict.fromkeys(target_ports, round(round_trip_ms * 500)))
+        self.proxy.configure_links(self._blocked_links, self._delay_microseconds)
 
     def start_nodes(self, names: Collection[str]) -> None:
         """Start those of `names` that are not running, without waiting for them."""
-        if self._proxy is not None:
+        if self.proxy is not None:
             for name in names:
-                self._redirect_links(name, self._proxy)
+                self._redirect_links(name, self.proxy)
         start_prepared_nodes(self.directory, list(names))
 
     def close(self) -> None:
         stop_cluster(self.directory)
-        if self._proxy is not None:
-            self._proxy.close()
+        if self.proxy is not None:
+            self.proxy.close()
 
     def get_pid(self, name: str) -> int:
         pid = get_running_pid(self.run_directory.get_pid_file(name))
@@ -119,12 +126,12 @@ class LocalCluster:
 
     @contextmanager
     def _impair_links(self, totals: Counter[Link], amounts: Counter[Link]) -> Iterator[None]:
-        assert self._proxy is not None
+        assert self.proxy is not None
         totals += amounts
-        self._proxy.configure_links(self._blocked_links, self._delay_microseconds)
+        self.proxy.configure_links(self._blocked_links, self._delay_microseconds)
         yield
         totals -= amounts
-        self._proxy.configure_links(self._blocked_links, self._delay_microseconds)
+        self.proxy.configure_links(self._blocked_links, self._delay_microseconds)
 
     def _redirect_links(self, name: str, proxy: Proxy) -> None:
         launch_file = self.run_directory.get_launch_file(name)

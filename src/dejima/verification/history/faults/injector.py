@@ -23,7 +23,7 @@ from dejima.verification.history.faults.kinds import (
     POSTGRESQL_KINDS,
     FaultKind,
 )
-from dejima.verification.history.faults.proxy import Link
+from dejima.verification.history.faults.relay import Link
 
 MAX_RECOVERY_SECONDS = 1.5
 EXIT_GRACE_SECONDS = 0.3
