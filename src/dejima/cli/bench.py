@@ -36,6 +36,15 @@ MAX_BURST_FACTOR = 100
 PRODUCTION_SQL_FRACTION = 0.5
 
 Rate = Annotated[float, Option(min=0.1, help="Shared writes per second, open loop.")]
+HotZoneRate = Annotated[
+    float,
+    Option(
+        min=0, help="More bookings per second in the busiest zone of dispatcher_1, with their later steps."
+    ),
+]
+HotZoneRejectedPercent = Annotated[
+    float, Option(min=1, max=90, help="How many of the bookings of --hot-zone-rate a fleet rejects.")
+]
 Clients = Annotated[int, Option(min=0, help="Run a closed loop of this many clients in place of --rate.")]
 Duration = Annotated[float, Option(min=0.1, help="Measured seconds.")]
 Warmup = Annotated[float, Option(min=0, help="Seconds of load before the measurement.")]
@@ -136,6 +145,8 @@ def run_gimlet(
     processes: Processes = 0,
     retry: Retries = False,
     burst: BurstText = None,
+    hot_zone_rate: HotZoneRate = LOAD.hot_zone_rate,
+    hot_zone_rejected_percent: HotZoneRejectedPercent = LOAD.hot_zone_rejected_percent,
     fault: FaultText = None,
     delay_ms: DelayMs = DEFAULT_DELAY_MS,
     round_trip_ms: RoundTripMs = 0,
@@ -166,7 +177,18 @@ def run_gimlet(
         sql_fraction,
         rides_per_vehicle,
     )
-    load = Load(rate, 0, duration, warmup, timeout, seed, retries_refusals=retry, burst=_parse_burst(burst))
+    load = Load(
+        rate,
+        0,
+        duration,
+        warmup,
+        timeout,
+        seed,
+        retries_refusals=retry,
+        burst=_parse_burst(burst),
+        hot_zone_rate=hot_zone_rate,
+        hot_zone_rejected_percent=hot_zone_rejected_percent,
+    )
     _run_locally(
         parameters,
         load,
@@ -276,6 +298,8 @@ def run_load(
     audit: Annotated[bool, Option("--audit", help="Also record what `dejima history check` needs.")] = False,
     retry: Retries = False,
     burst: BurstText = None,
+    hot_zone_rate: HotZoneRate = LOAD.hot_zone_rate,
+    hot_zone_rejected_percent: HotZoneRejectedPercent = LOAD.hot_zone_rejected_percent,
 ) -> None:
     """Send this host's part of a load to a running cluster, and record its history."""
     from dejima.verification.bench.load import run_shards
@@ -299,6 +323,8 @@ def run_load(
         audit or retry,
         retry,
         _parse_burst(burst),
+        hot_zone_rate,
+        hot_zone_rejected_percent,
     )
     with run_shards(directory, history_directory, load, shards, start_at) as running_load:
         print(

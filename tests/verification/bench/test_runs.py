@@ -89,6 +89,26 @@ def test_production_profile_verifies_with_a_delayed_fleet(tmp_path):
     assert delayed_p50_ms is None or delayed_p50_ms > 50
 
 
+def test_hot_zone_load_fails_verification_if_the_dispatcher_skips_a_vehicle(tmp_path):
+    directory = tmp_path / "gimlet"
+    options = ["--profile=production", "--rides-per-vehicle=1", "--scale=0.002", "--generate-only"]
+    assert run_bench(*SMALL_GIMLET, *options, "--directory", directory).returncode == 0
+    peer_file = directory / "peers/dispatcher_1/peer.toml"
+    peer_file.write_text(peer_file.read_text().replace("ORDER BY free_since,", "ORDER BY"))
+    try:
+        start_cluster(directory)
+        options = ["--rate=1", "--hot-zone-rate=10", "--duration=2", "--warmup=0"]
+        assert run_bench("load", directory, tmp_path / "history", *options).returncode == 0
+        result = run_bench("report", directory, tmp_path / "history", "--json", tmp_path / "report.json")
+    finally:
+        stop_cluster(directory)
+
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert result.returncode == 1
+    assert report["types"]["book_hot_zone"]["outcomes"]["committed"] > 0
+    assert all("had waited longer" in violation for violation in report["violations"])
+
+
 def test_chain_verifies_with_rejections_and_a_killed_origin(tmp_path):
     options = [
         "--keys=one-row",

@@ -15,15 +15,18 @@ from dejima.verification.bench.directory import add_peer_keys
 from dejima.verification.bench.gimlet import alliance as gimlet_alliance
 from dejima.verification.bench.gimlet import checks as gimlet_checks
 from dejima.verification.bench.gimlet import counters as gimlet_counters
+from dejima.verification.bench.gimlet.assignments import MEAN_RIDE_STEP_COUNT
 from dejima.verification.bench.gimlet.bookings import BookingWorkload
+from dejima.verification.bench.gimlet.hot_zone import HotZone
 from dejima.verification.bench.gimlet.participants import Participants
 from dejima.verification.bench.gimlet.templates import load_schema
-from dejima.verification.bench.gimlet.topology import create_regions
+from dejima.verification.bench.gimlet.topology import create_region, create_regions
 from dejima.verification.bench.gimlet.workload import GimletWorkload
 from dejima.verification.bench.history import History, Sample
 from dejima.verification.bench.parameters import (
     BenchmarkError,
     GimletParameters,
+    Load,
     Parameters,
     Profile,
     read_parameters,
@@ -73,7 +76,14 @@ def list_busy_origins(parameters: Parameters) -> list[str]:
     return sorted(peer for peer, count in request_counts.items() if count >= min_count)
 
 
-def estimate_interactive_rates(parameters: Parameters, shard: Shard, rate: float) -> dict[str, float]:
+def estimate_write_rate(load: Load) -> float:
+    """Return the shared writes per second of an open loop, with the rides of its hot zone."""
+    return load.rate + load.hot_zone_rate * MEAN_RIDE_STEP_COUNT
+
+
+def estimate_interactive_rates(
+    parameters: Parameters, shard: Shard, rate: float, hot_zone_rate: float
+) -> dict[str, float]:
     """Return the interactive transactions per second that `shard` of a load at `rate` sends each origin."""
     if not (isinstance(parameters, GimletParameters) and parameters.sql_fraction):
         return {}
@@ -84,7 +94,13 @@ def estimate_interactive_rates(parameters: Parameters, shard: Shard, rate: float
         for operation in operations
         if operation.uses_sql_port and operation.latency_class is not LatencyClass.READ
     )
-    return {peer: rate / shard.count * count / shared_count for peer, count in counts.items()}
+    rates = {peer: rate / shard.count * count / shared_count for peer, count in counts.items()}
+    if hot_zone_rate:
+        zone = HotZone(create_region(parameters, 0), parameters.skew)
+        booking_rate = hot_zone_rate / max(1, shard.count / parameters.region_count)
+        for peer, write_rate in zone.estimate_write_rates(booking_rate).items():
+            rates[peer] = rates.get(peer, 0.0) + write_rate * parameters.sql_fraction
+    return rates
 
 
 def list_member_statements(parameters: Parameters) -> dict[str, set[str]]:
@@ -103,11 +119,13 @@ def _sample_shard(parameters: Parameters, shard: Shard) -> Iterator[Operation]:
     return sample_operations(create_workload(parameters, shard, 0), SAMPLE_REQUEST_COUNT)
 
 
-def create_workload(parameters: Parameters, shard: Shard, seed: int) -> Workload:
+def create_workload(parameters: Parameters, shard: Shard, seed: int, load: Load | None = None) -> Workload:
+    """`load` is needed only for its hot zone."""
     random = Random(f"operations {seed} {shard.index}")
     if isinstance(parameters, GimletParameters):
-        workload_type = BookingWorkload if parameters.booking_dispatcher else GimletWorkload
-        return workload_type(parameters, shard, random)
+        if parameters.booking_dispatcher:
+            return BookingWorkload(parameters, shard, random)
+        return GimletWorkload(parameters, shard, random, load or Load())
     return chain.ChainWorkload(parameters, random)
 
 

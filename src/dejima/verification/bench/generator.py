@@ -28,6 +28,7 @@ from dejima.verification.bench.workload import (
     Shard,
     Stream,
     StreamBlockedError,
+    StreamIdleError,
     Workload,
 )
 
@@ -227,6 +228,8 @@ class LoadGenerator:
         except StreamBlockedError as error:
             self._blocked_arrivals.setdefault(error.stream, deque()).append((scheduled_time, client_index))
             self._blocked_arrival_count += 1
+        except StreamIdleError:
+            pass
         else:
             self._start_operation(operation, client_index, scheduled_time)
 
@@ -253,6 +256,7 @@ class LoadGenerator:
             scheduled_time,
             self._get_time(),
             uses_sql_port=operation.uses_sql_port,
+            type_suffix=operation.type_suffix,
         )
         request = _Request(self._request_count, client_index, operation, sample, write)
         self._open_requests[request.sequence] = request

@@ -46,6 +46,8 @@ class Sample(Struct, array_like=True, gc=False):
     """How long it waited, after `sent_time`, for a connection to the SQL port."""
     pending_count: int = 0
     """How often the peer answered `pending`."""
+    type_suffix: str = ""
+    """That of `Operation`."""
 
 
 class ShardSummary(Struct):

@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 
+from dejima.verification.bench.benchmarks import estimate_write_rate
 from dejima.verification.bench.parameters import Load
 from dejima.verification.bench.report import Report, compute_histogram_percentiles
 from dejima.verification.history.faults.relay import LATENESS_BUCKET_SECONDS, RelayStatistics
@@ -12,7 +13,7 @@ CLIENTS_PER_PROCESS = 64
 
 
 def count_proxy_processes(load: Load) -> int:
-    return math.ceil(load.rate / RATE_PER_PROCESS + load.client_count / CLIENTS_PER_PROCESS)
+    return math.ceil(estimate_write_rate(load) / RATE_PER_PROCESS + load.client_count / CLIENTS_PER_PROCESS)
 
 
 def summarize_proxy(statistics: list[RelayStatistics], round_trip_ms: float) -> Report:

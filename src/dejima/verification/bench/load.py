@@ -27,7 +27,7 @@ from dejima.verification.bench.benchmarks import (
 from dejima.verification.bench.connections import ConnectionPool
 from dejima.verification.bench.generator import LoadGenerator, record_shard
 from dejima.verification.bench.history import format_clock_name, get_samples_path
-from dejima.verification.bench.parameters import BenchmarkError, Load, read_parameters
+from dejima.verification.bench.parameters import BenchmarkError, Load, read_parameters, validate_load
 from dejima.verification.bench.primaries import PrimaryRouter
 from dejima.verification.bench.regions import count_regions
 from dejima.verification.bench.resources import record_usage
@@ -75,6 +75,7 @@ def run_shards(
 
     The warm-up begins at `start_time`, by default as soon as every shard has connected to its peers.
     """
+    validate_load(read_parameters(directory), load)
     history_directory.mkdir(parents=True, exist_ok=True)
     context = multiprocessing.get_context("spawn")
     processes, pipes = [], []
@@ -145,7 +146,7 @@ async def _run_shard(
     directory: Path, history_directory: Path, load: Load, shard: Shard, pipe: Connection
 ) -> None:
     parameters, manifest = read_parameters(directory), read_manifest(directory)
-    workload = create_workload(parameters, shard, load.seed)
+    workload = create_workload(parameters, shard, load.seed, load)
     tls_context = ssl.create_default_context(cafile=manifest.authority_file)
     with ExitStack() as resources:
         pools = {
@@ -154,7 +155,7 @@ async def _run_shard(
         }
         session_pools, statements = {}, list_member_statements(parameters)
         interactive_rates = estimate_interactive_rates(
-            parameters, shard, load.rate or load.client_count / SESSION_SECONDS
+            parameters, shard, load.rate or load.client_count / SESSION_SECONDS, load.hot_zone_rate
         )
         for name in workload.origins:
             peer = manifest.peers[name]

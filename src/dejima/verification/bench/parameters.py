@@ -122,6 +122,14 @@ class Load(Struct, frozen=True):
     retries_refusals: bool = False
     """Whether clients repeat an `unavailable` or `overloaded` write until `timeout_seconds`."""
     burst: Burst | None = None
+    hot_zone_rate: float = 0.0
+    """Bookings per second beyond `rate`, in the busiest zone of the first dispatcher, over all shards."""
+    hot_zone_rejected_percent: float = 1.0
+    """How many of those bookings the fleets' private rule rejects, on average."""
+
+    def __post_init__(self) -> None:
+        if self.hot_zone_rate and self.client_count:
+            raise BenchmarkError("--hot-zone-rate requires an open loop; use --rate in place of --clients")
 
 
 class Fault(Struct, frozen=True):
@@ -134,6 +142,12 @@ class Fault(Struct, frozen=True):
     """The fault waits until all these peers show the same undecided attempt that `node` coordinates."""
     delay_ms: float = DEFAULT_DELAY_MS
     """What a `delay` fault adds to the round trip of each link of `node`."""
+
+
+def validate_load(parameters: Parameters, load: Load) -> None:
+    is_production = isinstance(parameters, GimletParameters) and parameters.profile is Profile.PRODUCTION
+    if load.hot_zone_rate and not is_production:
+        raise BenchmarkError("--hot-zone-rate requires `dejima bench gimlet --profile production`")
 
 
 def write_parameters(directory: Path, parameters: Parameters) -> None:

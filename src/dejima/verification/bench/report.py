@@ -138,7 +138,8 @@ def summarize_history(
                 route = list_participants(sample)
             relation = split_peer and get_relation(sample, route, split_peer)
             bucket, interval = int(scheduled_time / bucket_seconds), int(scheduled_time / interval_seconds)
-            type_cells[class_name, sample.kind, sample.origin, sample.uses_sql_port].add_sample(
+            type_name = sample.kind + sample.type_suffix
+            type_cells[class_name, type_name, sample.origin, sample.uses_sql_port].add_sample(
                 sample, route, timeout_seconds
             )
             time_cells[class_name, bucket, interval, relation].add_sample(sample, route, timeout_seconds)

@@ -13,7 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from dejima.tools.cluster import wait_until_ready
-from dejima.verification.bench.benchmarks import find_violations, generate_directory
+from dejima.verification.bench.benchmarks import estimate_write_rate, find_violations, generate_directory
 from dejima.verification.bench.directory import add_mirror_processes, copy_trial_workers
 from dejima.verification.bench.fault_impact import summarize_impact
 from dejima.verification.bench.faults import inject_fault
@@ -28,6 +28,7 @@ from dejima.verification.bench.parameters import (
     Load,
     Parameters,
     read_parameters,
+    validate_load,
 )
 from dejima.verification.bench.regions import list_region_peers, read_histories
 from dejima.verification.bench.report import Report, summarize_history, summarize_violations
@@ -56,6 +57,7 @@ def run_benchmark(
     round_trip_ms: float = 0.0,
 ) -> Report:
     """Run on a new cluster in `directory`, by default a temporary one. `process_count=0` follows the rate."""
+    validate_load(parameters, load)
     setup_time = time.monotonic()
     with create_cluster(parameters, directory) as cluster:
         if fault is not None:
@@ -104,7 +106,7 @@ def start_all_nodes(cluster: LocalCluster) -> None:
 
 def list_shards(load: Load, process_count: int = 0) -> list[Shard]:
     process_count = process_count or math.ceil(
-        load.rate / RATE_PER_PROCESS + load.client_count / CLIENTS_PER_PROCESS
+        estimate_write_rate(load) / RATE_PER_PROCESS + load.client_count / CLIENTS_PER_PROCESS
     )
     return [Shard(index, process_count) for index in range(process_count)]
 

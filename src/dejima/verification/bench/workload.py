@@ -48,6 +48,8 @@ class Operation(Struct, gc=False):
     """The integer column of an interactive transaction's first statement that its sample records."""
     lookup: "Lookup | None" = None
     """Set if another member chooses some parameters. `route` is then incomplete until the outcome."""
+    type_suffix: str = ""
+    """Follows `kind` in the name under which the report lists the operation."""
 
 
 class Lookup(Struct, gc=False):
@@ -68,6 +70,10 @@ class StreamBlockedError(Exception):
         self.stream = stream
 
 
+class StreamIdleError(Exception):
+    """The stream has no operation that is due, and the arrival is dropped."""
+
+
 class Workload(Protocol):
     """One shard's source of operations."""
 
@@ -75,7 +81,7 @@ class Workload(Protocol):
     operations_per_shared_write: float
 
     def create_operation(self, client_index: int, now: float) -> Operation:
-        """Return the next operation, or raise `StreamBlockedError`.
+        """Return the next operation, or raise `StreamBlockedError` or `StreamIdleError`.
 
         In an open loop, each arrival has a new `client_index`.
         """
@@ -93,7 +99,7 @@ class Workload(Protocol):
 def sample_operations(workload: Workload, operation_count: int) -> Iterator[Operation]:
     """Yield the operations that `workload` creates if each commits at once. None may have a `lookup`."""
     for index in range(operation_count):
-        with suppress(StreamBlockedError):
+        with suppress(StreamBlockedError, StreamIdleError):
             operation = workload.create_operation(index, now=index)
             workload.handle_commit(operation, now=index)
             yield operation

@@ -150,7 +150,9 @@ class _RegionGenerator:
             row_filter = schema.get("filters", {}).get(counterpart.role, "")
             variables["filter"] = substitute_variables(row_filter, variables)
             variables["is_misrouted"] = _format_misrouted_condition(counterpart)
-            variables["claim_clause"] = ORDERED_CLAIM if member.number % 2 else UNORDERED_CLAIM
+            variables["claim_clause"] = (
+                ORDERED_CLAIM if topology.has_ordered_claims(member) else UNORDERED_CLAIM
+            )
             rules = substitute_variables(schema["shares"][share], variables)
             if table == "terminal":
                 rules["delegate"] = self.parameters.delegation

@@ -136,8 +136,10 @@ class AssignmentTracker:
 
     def _start_ride(self) -> Operation:
         self._require_free_vehicle(self.create_ride_operation)
+        return self._start_assignment(self._create_ride(self._select_vehicle()))
+
+    def _create_ride(self, vehicle: Vehicle) -> Assignment:
         random = self._random
-        vehicle = self._select_vehicle()
         fleet, parity = vehicle.fleet, vehicle.vehicle_id % 2
         dispatcher = fleet.dispatchers[parity]
         contractor = fleet.partners[parity] if random.random() < PARTNER_FRACTION else fleet
@@ -151,9 +153,7 @@ class AssignmentTracker:
             "amount": random.getrandbits(12),
         }
         steps = CANCELLED_RIDE if random.random() < CANCELLED_FRACTION else COMPLETED_RIDE
-        return self._start_assignment(
-            Assignment(vehicle, steps, parameters, (app, dispatcher, contractor, fleet))
-        )
+        return Assignment(vehicle, steps, parameters, (app, dispatcher, contractor, fleet))
 
     def _select_vehicle(self) -> Vehicle:
         is_racing = self._random.random() < RACING_FRACTION and self._last_claimed.assignments

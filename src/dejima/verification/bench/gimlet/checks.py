@@ -12,12 +12,14 @@ from itertools import pairwise
 from dejima.model.transactions import Status
 from dejima.verification.bench.gimlet.alliance import get_tariff_group_name
 from dejima.verification.bench.gimlet.assignments import is_zone_barred
+from dejima.verification.bench.gimlet.claim_order import check_claim_order
 from dejima.verification.bench.gimlet.templates import get_statements
 from dejima.verification.bench.gimlet.topology import (
     INITIAL_FARE_CENTS,
     Region,
     create_regions,
     get_min_new_ride_id,
+    has_ordered_claims,
 )
 from dejima.verification.bench.history import Sample
 from dejima.verification.bench.parameters import GimletParameters, Profile
@@ -53,6 +55,9 @@ def check_writes(
     if is_production:
         yield from check_exclusive_claims([steps for steps in assignments if steps[0].kind == "book"])
         yield from check_breaks(assignments)
+        for dispatcher in (member for region in regions for member in region.dispatchers):
+            if has_ordered_claims(dispatcher):
+                yield from check_claim_order(dispatcher, reader, steps)
     else:
         yield from check_exclusive_claims(assignments)
     yield from _check_rides(regions, reader, assignments, get_min_new_ride_id(parameters))

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from dejima.verification.bench.directory import Document, list_witness_names
 from dejima.verification.bench.gimlet.topology import create_region
 from dejima.verification.bench.gimlet.workload import GimletWorkload
-from dejima.verification.bench.parameters import BenchmarkError, GimletParameters, Profile
+from dejima.verification.bench.parameters import BenchmarkError, GimletParameters, Load, Profile
 from dejima.verification.bench.workload import SHARED_CLASSES, Shard, sample_operations
 
 SAMPLE_OPERATION_COUNT = 5000
@@ -48,7 +48,7 @@ def _assign_nodes(parameters: GimletParameters, region_index: int, hosts: list[s
 def _estimate_costs(parameters: GimletParameters, region_index: int) -> dict[str, float]:
     region, witnesses = create_region(parameters, region_index), list_witness_names(region_index)
     minimal = replace(parameters, profile=Profile.MINIMAL)  # Its routes are known without a cluster.
-    workload = GimletWorkload(minimal, Shard(region_index, parameters.region_count), Random(0))
+    workload = GimletWorkload(minimal, Shard(region_index, parameters.region_count), Random(0), Load())
     costs: defaultdict[str, float] = defaultdict(lambda: IDLE_COST)
     for operation in sample_operations(workload, SAMPLE_OPERATION_COUNT):
         costs[operation.route[0]] += REQUEST_COST

@@ -80,6 +80,11 @@ class VehicleZones:
         return f"width_bucket({hashed_id}, CAST(ARRAY{self._bounds} AS BIGINT[]))"
 
 
+def has_ordered_claims(dispatcher: Member) -> bool:
+    """Return whether, in the production profile, `dispatcher` picks the vehicle that has waited longest."""
+    return dispatcher.number % 2 == 1
+
+
 def create_route(*members: Member) -> Route:
     return tuple({member.name: None for member in members})
 

@@ -5,6 +5,7 @@ from random import Random
 
 from dejima.verification.bench.distributions import create_sampler
 from dejima.verification.bench.gimlet.assignments import MEAN_RIDE_STEP_COUNT, AssignmentTracker
+from dejima.verification.bench.gimlet.hot_zone import HotZoneTracker
 from dejima.verification.bench.gimlet.operations import OperationFactory
 from dejima.verification.bench.gimlet.requests import RequestTracker
 from dejima.verification.bench.gimlet.templates import CAPACITY_MESSAGE, get_statements
@@ -16,7 +17,7 @@ from dejima.verification.bench.gimlet.topology import (
     create_region,
     create_route,
 )
-from dejima.verification.bench.parameters import BenchmarkError, GimletParameters, Profile
+from dejima.verification.bench.parameters import BenchmarkError, GimletParameters, Load, Profile
 from dejima.verification.bench.workload import LatencyClass, Operation, Shard, Stream
 
 SHARED_WRITE_RATES = {"ride": 2250, "vehicle_status": 250, "hot": 500, "tariff": 1}
@@ -31,7 +32,7 @@ class GimletWorkload:
     So a shard connects to few regions, and knows the state of its vehicles without asking other shards.
     """
 
-    def __init__(self, parameters: GimletParameters, shard: Shard, random: Random) -> None:
+    def __init__(self, parameters: GimletParameters, shard: Shard, random: Random, load: Load) -> None:
         rates = dict[str, float](STREAM_RATES)
         if parameters.profile is Profile.PRODUCTION:
             rates["read"] -= rates["ride"] / MEAN_RIDE_STEP_COUNT  # A lookup follows each booking.
@@ -42,17 +43,24 @@ class GimletWorkload:
             slices[region_index].add(slice_index)
         factory = OperationFactory(parameters.sql_fraction, shard, random)
         self._regions = [
-            _RegionWorkload(parameters, index, slice_indexes, shard.count, factory, random)
+            _RegionWorkload(parameters, index, slice_indexes, shard.count, factory, random, load)
             for index, slice_indexes in slices.items()
         ]
         self._trackers = {
             member.number: part.tracker for part in self._regions for member in part.region.dispatchers
         }
-        self._choose_stream = create_sampler(
-            random,
-            [part.streams[name] for part in self._regions for name in rates],
-            [len(slice_indexes) * rate for slice_indexes in slices.values() for rate in rates.values()],
-        )
+        weights = {
+            part.streams[name]: len(slice_indexes) * rate
+            for part, slice_indexes in zip(self._regions, slices.values(), strict=True)
+            for name, rate in rates.items()
+        }
+        if isinstance(tracker := self._regions[0].tracker, HotZoneTracker):
+            shared_weight = parameters.region_count * sum(SHARED_WRITE_RATES.values())
+            for stream, rate in tracker.stream_rates.items():
+                arrivals_per_shared_write = rate * shard.count / load.rate
+                weights[stream] = arrivals_per_shared_write * shared_weight
+                self.operations_per_shared_write += arrivals_per_shared_write
+        self._choose_stream = create_sampler(random, list(weights), list(weights.values()))
         self.origins = sorted(
             {member.name for part in self._regions for member in _list_origins(part.region)}
         )
@@ -86,6 +94,7 @@ class _RegionWorkload:
         slice_count: int,
         factory: OperationFactory,
         random: Random,
+        load: Load,
     ) -> None:
         self.region = region = create_region(parameters, region_index)
         self._random = random
@@ -101,8 +110,14 @@ class _RegionWorkload:
             )
         self._factory = factory
         self._rides_per_vehicle = parameters.rides_per_vehicle
-        tracker_type = RequestTracker if parameters.profile is Profile.PRODUCTION else AssignmentTracker
-        self.tracker = tracker_type(region, self._vehicles, parameters.skew, factory, random)
+        arguments = (region, self._vehicles, parameters.skew, factory, random)
+        self.tracker: AssignmentTracker
+        if parameters.profile is not Profile.PRODUCTION:
+            self.tracker = AssignmentTracker(*arguments)
+        elif load.hot_zone_rate and region_index == 0:
+            self.tracker = HotZoneTracker(*arguments, load)
+        else:
+            self.tracker = RequestTracker(*arguments)
         hot_members = (region.airport, *region.hot_links, *region.hot_links.values())
         self._hot_routes = [create_route(origin, *hot_members) for origin in region.hot_links]
         members = (*region.apps, *region.fleets)
