@@ -1,7 +1,7 @@
 """CPU time of the database engine under the gimlet or chain workload, in one process with no protocol.
 
 Usage: python -m benchmarks.engine gimlet [--batch-size 16] [--cold]
-       python -m benchmarks.engine production --detailed [--fleets 60]
+       python -m benchmarks.engine production --detailed [--fleets 60] [--counts]
 """
 
 import argparse
@@ -16,6 +16,7 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from benchmarks.members import read_server_usage
+from benchmarks.work_counts import count_work
 from dejima.backends.connect import open_database
 from dejima.config.alliance import load_alliance
 from dejima.config.peer import load_peer
@@ -50,7 +51,8 @@ STORED_RESULT = bytes(90)
 
 
 class Stopwatch:
-    def __init__(self, is_cold):
+    def __init__(self, is_cold, counts_work=False):
+        self.counts_work = counts_work
         self.nanoseconds = Counter()
         self.counts = Counter()
         self.server_usage = defaultdict(Counter)
@@ -65,6 +67,9 @@ class Stopwatch:
         return result
 
     def time_database_call(self, label, count, database, method, *arguments):
+        if self.counts_work:
+            with count_work(self.server_usage[label]):
+                return self.time_call(label, count, getattr(database, method), *arguments)
         initial_usage = read_server_usage(database)
         result = self.time_call(label, count, getattr(database, method), *arguments)
         self.server_usage[label] += read_server_usage(database) - initial_usage
@@ -101,10 +106,14 @@ class InProcessAlliance:
         steps = defaultdict(lambda: [Step(incoming=[]) for _ in operations])
         for step, operation in zip(steps[origin], operations, strict=True):
             step.statements = [Statement(sql, operation.parameters, 1) for sql in operation.statements]
+            if operation.uses_sql_port:  # The relay has run the statements, and passes on their rows.
+                [result] = self.databases[origin].run_trial([replace(step, is_partial=True)]).steps
+                if not result.refusal:
+                    step.replay, step.statements = result.operations, ()
         trials, sent, pending = {}, set(), deque([origin])
         while pending:
             peer = pending.popleft()
-            label = ("trial", operations[0].kind, format_role(peer, origin))
+            label = ("trial", operations[0].kind, format_role(peer, origin) + format_input(steps[peer][0]))
             trials[peer] = self.stopwatch.time_database_call(
                 label, len(operations), self.databases[peer], "run_trial", steps[peer]
             )
@@ -151,6 +160,11 @@ def format_role(peer, origin):
     return peer.partition("_")[0] + " (origin)" * (peer == origin)
 
 
+def format_input(step):
+    """Distinguish the steps of an origin."""
+    return " return" if step.replay and step.incoming else " session" * bool(step.replay)
+
+
 def run_workload(alliance, workload, write_count, batch_size):
     """Run operations until `write_count` of them were shared writes. Only chain writes are batched."""
     for index in range(0, write_count, batch_size):
@@ -180,8 +194,10 @@ def print_report(stopwatch, write_count, is_detailed):
         server_usage[name] += stopwatch.server_usage[label]
     for name, count in sorted(counts.items()):
         usage = "".join(f"{amount / count:9.1f} {unit}" for unit, amount in server_usage[name].items())
-        print(f"{name:30}{nanoseconds[name] / count / 1000:8.1f} us  x {count / write_count:.2f}{usage}")
-    print(f"{'total per shared write':30}{nanoseconds.total() / write_count / 1000:8.1f} us")
+        duration = "" if stopwatch.counts_work else f"{nanoseconds[name] / count / 1000:8.1f} us"
+        print(f"{name:40}{duration}  x {count / write_count:.2f}{usage}")
+    if not stopwatch.counts_work:  # Counting takes longer than the calls themselves.
+        print(f"{'total per shared write':40}{nanoseconds.total() / write_count / 1000:8.1f} us")
 
 
 def create_postgresql_database(directory, name):
@@ -195,6 +211,7 @@ def main():
     parser.add_argument("--batch-size", type=int, default=1, help="steps per trial (chain only)")
     parser.add_argument("--cold", action="store_true", help="evict the core's data caches before each call")
     parser.add_argument("--detailed", action="store_true", help="report each operation and role")
+    parser.add_argument("--counts", action="store_true", help="count calls, statements and wake-ups")
     parser.add_argument("--database", type=DatabaseKind)
     parser.add_argument("--fleets", type=int, help="gimlet and production only")
     options = parser.parse_args()
@@ -214,11 +231,11 @@ def main():
         workload = create_workload(parameters, Shard(0, 1), seed=1)
         run_workload(alliance, workload, options.write_count, options.batch_size)
         gc.freeze()
-        alliance.stopwatch = Stopwatch(options.cold)
+        alliance.stopwatch = Stopwatch(options.cold, options.counts)
         run_workload(alliance, workload, options.write_count, options.batch_size)
         print_report(alliance.stopwatch, options.write_count, options.detailed)
         for name, amount in sum(alliance.stopwatch.server_usage.values(), Counter()).items():
-            print(f"{name:30}{amount / options.write_count:8.2f} per shared write")
+            print(f"{name:40}{amount / options.write_count:8.2f} per shared write")
         alliance.close()
 
 
