@@ -39,3 +39,43 @@ def test_output_is_incomplete_without_another_table_of_its_input_group(open_memb
     assert member.run_incoming(("notes", [UPDATE])).steps[0].completing_groups == {"out": ("notes",)}
     insertions = [("t", (2,), None, (2, "new")), ("flags", (2,), None, (2, 1))]
     assert member.run_incoming(("notes", insertions)).steps[0].completing_groups is None
+
+
+ASSIGNMENT_SCHEMA = """CREATE TABLE seat (id int PRIMARY KEY, is_free int NOT NULL);
+    CREATE TABLE ticket (id int PRIMARY KEY, note text, seat_id int DEFAULT 1, block int DEFAULT 0);
+    INSERT INTO seat VALUES (1, 1); INSERT INTO ticket VALUES (1, 'old', 1, 0);"""
+SELECTING_INSERT = "INSERT INTO ticket (id, note, seat_id) SELECT new.id, new.note, id FROM seat LIMIT 1"
+KEYED_UPDATE = "UPDATE ticket SET seat_id = new.seat_id WHERE id = old.id"
+
+
+@pytest.mark.parametrize(
+    ("on_insert", "seat_putback", "is_deferred"),
+    [
+        (SELECTING_INSERT, {}, False),
+        (SELECTING_INSERT, {"on_update": None}, False),
+        ("INSERT INTO ticket VALUES (new.id, new.note, (SELECT min(id) FROM seat), 0)", {}, False),
+        ("INSERT INTO ticket (id, note) VALUES (new.id, new.note)", {}, True),
+        ("INSERT INTO ticket (id, note, seat_id) SELECT new.id, new.note, 1 FROM seat", {}, True),
+        ("INSERT INTO ticket (id, note, seat_id) VALUES (new.id, new.note, new.id + 1)", {}, True),
+        (f"{SELECTING_INSERT}; UPDATE ticket SET seat_id = 2 WHERE id = 1", {}, True),
+        (SELECTING_INSERT, {"on_insert": None}, True),
+        (SELECTING_INSERT, {"on_update": f"{KEYED_UPDATE} OR block = old.id"}, True),
+        (SELECTING_INSERT, {"on_update": KEYED_UPDATE.replace("old.id", "old.seat_id")}, True),
+        (SELECTING_INSERT, {"on_delete": "UPDATE ticket SET seat_id = 0 WHERE block = old.id"}, True),
+    ],
+)
+def test_column_that_an_insertion_selects_is_final(open_member, on_insert, seat_putback, is_deferred):
+    """The group `seats` can change that column only in the rows that it already shares."""
+    view = "SELECT id, seat_id FROM ticket"
+    putback = REJECTING_PUTBACKS | {"on_update": KEYED_UPDATE} | seat_putback
+    member = open_member(
+        ASSIGNMENT_SCHEMA,
+        define_share("sales.t", "id, note:text", "SELECT id, note FROM ticket", on_insert=on_insert),
+        define_share("seats.t", "id, seat_id", view, **putback),
+        define_share(
+            "out.t", "id, note:text, seat_id", "SELECT id, note, seat_id FROM ticket", **REJECTING_PUTBACKS
+        ),
+    )
+    [step] = member.run_incoming(("sales", [("t", (2,), None, (2, "new"))])).steps
+    assert "out" in step.changes
+    assert (step.completing_groups or {}).get("out") == (("seats",) if is_deferred else None)

@@ -52,10 +52,12 @@ def test_writes_conflict_only_if_they_share_an_entity(tmp_path):
     ] == []
 
 
-def test_production_profile_reads_no_whole_table(tmp_path, create_postgresql_database, monkeypatch):
+def test_production_profile_reads_no_whole_table_and_defers_no_booking(
+    tmp_path, create_postgresql_database, monkeypatch
+):
     parameters = replace(PARAMETERS["production"], scale=0.001, fleet_count=3)
     generate_directory(parameters, tmp_path)
-    read_keys = set()
+    read_keys, booking_steps = set(), []
     with closing(InProcessAlliance(tmp_path, lambda _: create_postgresql_database())) as alliance:
 
         def record_trials(operations, run_trials=alliance.run_trials):
@@ -63,9 +65,15 @@ def test_production_profile_reads_no_whole_table(tmp_path, create_postgresql_dat
             read_keys.update(
                 key for each in trials.values() for key, mode in each.locks.items() if mode & READ
             )
+            if operations[0].kind == "book":
+                booking_steps.extend(
+                    step for each in trials.values() for step in each.steps if not step.refusal
+                )
             return trials
 
         monkeypatch.setattr(alliance, "run_trials", record_trials)
         run_workload(alliance, create_workload(parameters, Shard(0, 1), seed=1), 150, batch_size=1)
     assert any(key[0] == "vehicle(zone_id)" for key in read_keys)
+    assert booking_steps
+    assert [step for step in booking_steps if step.awaited_groups or step.completing_groups] == []
     assert [key for key in read_keys if len(key) == 1] == []

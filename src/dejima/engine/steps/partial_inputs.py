@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import cache, lru_cache, partial
+from typing import NamedTuple
 
 from msgspec import structs
 
@@ -11,12 +12,24 @@ from dejima.engine.keys.key_updates import Request
 from dejima.engine.shares import SharedView
 from dejima.engine.views.projections import ViewChanges
 from dejima.model.changes import Row
-from dejima.rules.putbacks.effects import list_written_cells
+from dejima.rules.putbacks.effects import find_row_local_cells, find_selected_cells, list_written_cells
 from dejima.rules.views.plan import ViewPlan
-from dejima.rules.views.visibility import Cell, list_hiding_cells, list_shown_cells
+from dejima.rules.views.visibility import DELETION, INSERTION, Cell, list_hiding_cells, list_shown_cells
 from dejima.sql.catalog import Catalog
 
 _WRITER_CACHE_SIZE = 65_536
+
+
+class _StepWrites(NamedTuple):
+    """Summarizes the operations of a step, without their values."""
+
+    updated_cells: frozenset[Cell]
+    """The columns that each operation on their table updates to another value."""
+    changed_cells: frozenset[Cell]
+    """The columns that some operation updates to another value, and each `INSERTION` or `DELETION`."""
+
+
+_NO_WRITES = _StepWrites(frozenset(), frozenset())
 
 
 class PartialInputAnalysis:
@@ -36,10 +49,15 @@ class PartialInputAnalysis:
         self._get_other_row_writers = lru_cache(_WRITER_CACHE_SIZE)(self._find_other_row_writers)
         self._catalog = catalog
         self._get_claimed_cells = cache(partial(_list_claimed_cells, catalog=catalog))
+        self._get_used_cells = cache(lambda view: self._hiding_cells[view].union(_list_read_cells(view.plan)))
+        self._get_selected_cells = cache(lambda view: find_selected_cells(view.putback, catalog))
+        self._get_row_local_cells = cache(
+            lambda view: find_row_local_cells(view.putback, view.shared_table.key, catalog)
+        )
 
     def find_hiding_groups(self, source: SharedView, target: SharedView) -> frozenset[str]:
         """Return the groups whose input `target` may need after a change that arrives through `source`."""
-        writers, siblings = self._get_writers(source, target, frozenset())
+        writers, siblings = self._get_writers(source, target, _NO_WRITES)
         writers |= self._get_other_row_writers(source, target, True)
         return frozenset(each.group for each in writers | siblings)
 
@@ -64,12 +82,19 @@ class PartialInputAnalysis:
     def _may_change(self, source: SharedView, target: SharedView) -> bool:
         return source is not target and not target.base_tables.isdisjoint(self._written_tables[source])
 
+    def _may_have_changed(self, source: SharedView, target: SharedView, writes: _StepWrites) -> bool:
+        """Return whether the putback of `source` may have made one of the `writes` that `target` reads."""
+        if target.plan.dependencies or source.replacing_tables:
+            return True
+        causes = writes.changed_cells & self._get_used_cells(target)
+        return any(source in self._writers.get(cell, ()) for cell in causes)
+
     def _find_writers(
-        self, source: SharedView, target: SharedView, updated_cells: frozenset[Cell] | None
+        self, source: SharedView, target: SharedView, writes: _StepWrites | None
     ) -> tuple[frozenset[SharedView], frozenset[SharedView]]:
         """Return the views that can hide any row, and those that can hide only rows that they show.
 
-        Unless `updated_cells` is None, also those that can change any other column that `target` shows.
+        Unless `writes` is None, also those that can change any other column that `target` shows.
         A receiver could filter on it.
         """
         if not self._may_change(source, target):
@@ -77,17 +102,42 @@ class PartialInputAnalysis:
         writers, siblings = set(), set()
         is_settled = self._are_siblings(source, target)  # Another sibling could only contradict it.
         cells = self._hiding_cells[target]
-        if updated_cells is not None:
-            cells |= target.plan.output_columns - updated_cells
+        selected_cells: frozenset[Cell] = frozenset()
+        if writes is not None:
+            cells |= target.plan.output_columns - writes.updated_cells
+            selected_cells = self._find_selected_outputs(source, target, writes)
         for cell in cells - self._shown_cells[source]:
             for writer in self._writers.get(cell, set()) - {source}:
                 if self._are_siblings(writer, target) and (is_settled or writer.group == target.group):
+                    continue
+                if cell in selected_cells and self._writes_only_existing_rows(writer, cell):
                     continue
                 if self._writes_only_shown_rows(writer, target, cell):
                     siblings.add(writer)
                 else:
                     writers.add(writer)
         return frozenset(writers), frozenset(siblings)
+
+    def _find_selected_outputs(
+        self, source: SharedView, target: SharedView, writes: _StepWrites
+    ) -> frozenset[Cell]:
+        """Return the columns of `target` that the putback of `source` has chosen for rows that it inserts.
+
+        The result is empty unless those insertions cause all the changes of `target`.
+        """
+        plan, hiding_cells = target.plan, self._hiding_cells[target]
+        causes = writes.changed_cells & self._get_used_cells(target)
+        inserted_tables = {table for table, name in causes if name == INSERTION} & plan.row_tables
+        if plan.dependencies or not causes or len(inserted_tables) < len(causes):
+            return frozenset()
+        return (
+            frozenset(cell for cell in self._get_selected_cells(source) if cell[0] in inserted_tables)
+            - hiding_cells
+        )
+
+    def _writes_only_existing_rows(self, writer: SharedView, cell: Cell) -> bool:
+        """Return whether the group of `writer` can write `cell` only in rows that it already shares."""
+        return cell[0] in writer.plan.row_tables and cell in self._get_row_local_cells(writer)
 
     def _are_siblings(self, left: SharedView, right: SharedView) -> bool:
         """Such views divide the same columns among groups."""
@@ -115,19 +165,24 @@ class PartialInputAnalysis:
         self, requests: Sequence[Request], changes: ViewChanges, operations: Sequence[Operation]
     ) -> dict[str, tuple[str, ...]] | None:
         """Like `find_awaited_groups`, for `Accepted.completing_groups`."""
-        if not any(self._iterate_missing_inputs(requests, changes, frozenset())):
+        if not any(self._iterate_missing_inputs(requests, changes, _NO_WRITES)):
             return None
-        updated_cells = _find_updated_cells(operations, self._catalog)
-        return _collect_groups(self._iterate_missing_inputs(requests, changes, updated_cells))
+        writes = _summarize_operations(operations, self._catalog)
+        return _collect_groups(self._iterate_missing_inputs(requests, changes, writes))
 
     def _iterate_missing_inputs(
-        self, requests: Sequence[Request], changes: ViewChanges, updated_cells: frozenset[Cell] | None
+        self, requests: Sequence[Request], changes: ViewChanges, writes: _StepWrites | None
     ) -> Iterator[tuple[SharedView, SharedView]]:
         """Yield each view of `changes` with each of its writers that may have more input for it."""
         for target in changes if self._writers else ():
-            for source, _ in requests:
-                writers, siblings = self._get_writers(source, target, updated_cells)
-                other_row_writers = self._get_other_row_writers(source, target, updated_cells is not None)
+            sources = [source for source, _ in requests]
+            if writes and len(sources) > 1:
+                sources = [
+                    each for each in sources if self._may_have_changed(each, target, writes)
+                ] or sources
+            for source in sources:
+                writers, siblings = self._get_writers(source, target, writes)
+                other_row_writers = self._get_other_row_writers(source, target, writes is not None)
                 for view in changes if siblings else ():
                     if view in siblings and self._shows_unsettled_row(view, requests, changes):
                         writers |= {view}
@@ -164,6 +219,16 @@ def _find_multirow_tables(plan: ViewPlan) -> frozenset[str]:
     return repeated.union(each.table for each in plan.dependencies if not each.identifying_columns)
 
 
+def _list_read_cells(plan: ViewPlan) -> Iterator[Cell]:
+    """Yield the cells that the outputs and joins of `plan.branches` depend on."""
+    yield from plan.output_columns | plan.identifying_columns
+    for branch in plan.branches:
+        yield from ((joined.table, name) for joined in branch.join for name in (INSERTION, DELETION))
+        for joined in branch.join[1:]:
+            yield from ((joined.table, name) for name in joined.columns)
+            yield from ((branch.join[joined.referrer_index].table, name) for name in joined.referrer_columns)
+
+
 def _collect_keys(requests: Iterable[Request]) -> set[Row]:
     return {change[1] for _, changes in requests for change in changes}
 
@@ -178,15 +243,22 @@ def _has_all_rows(
     return all(key in keys for _, key, _, after in changes[target] if after)
 
 
-def _find_updated_cells(operations: Sequence[Operation], catalog: Catalog) -> frozenset[Cell]:
-    """Return the columns that each of their table's `operations` updates to another value."""
-    names: dict[str, set[str]] = {}
+def _summarize_operations(operations: Sequence[Operation], catalog: Catalog) -> _StepWrites:
+    updated_by_table: dict[str, set[Cell]] = {}
+    changed_cells: set[Cell] = set()
     for table, old, new in operations:
-        if new and table in catalog.tables:
-            values = zip(catalog.tables[table].columns, old or new, new, strict=False)
-            updated = {column.name for column, before, after in values if before != after}
-            names[table] = names.get(table, updated) & updated
-    return frozenset((table, name) for table in names for name in names[table])
+        if table not in catalog.tables:
+            continue
+        updated: set[Cell] = set()
+        if old and new:
+            values = zip(catalog.tables[table].columns, old, new, strict=False)
+            updated = {(table, column.name) for column, before, after in values if before != after}
+            changed_cells |= updated
+        else:
+            changed_cells.add((table, INSERTION if new else DELETION))
+        if new:
+            updated_by_table[table] = updated_by_table.get(table, updated) & updated
+    return _StepWrites(frozenset().union(*updated_by_table.values()), frozenset(changed_cells))
 
 
 def _collect_groups(pairs: Iterable[tuple[SharedView, SharedView]]) -> dict[str, tuple[str, ...]] | None:

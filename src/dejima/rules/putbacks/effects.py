@@ -1,8 +1,10 @@
 """Lists the base columns that a putback can write."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from functools import lru_cache
-from itertools import takewhile
+from itertools import permutations, takewhile
+
+from msgspec import structs
 
 from dejima.rules.putbacks.form import Putback
 from dejima.rules.views.visibility import DELETION, INSERTION, Cell
@@ -61,6 +63,11 @@ def list_written_cells(putback: Putback, shown_cells: frozenset[Cell], catalog: 
     yield from cells
     for target in (target for target, name in cells if name == INSERTION or target not in catalog.tables):
         yield from (cell for cell in shown_cells if cell[0] == target or target not in catalog.tables)
+    yield from _list_derived_cells(cells, catalog)
+
+
+def _list_derived_cells(cells: list[Cell], catalog: Catalog) -> Iterator[Cell]:
+    """Yield the generated columns and the trigger writes that can follow from writing `cells`."""
     tables = list(dict.fromkeys(target for target, _ in cells if target in catalog.tables))
     for table in (catalog.tables[name] for name in tables):
         yield from ((table.name, column.name) for column in table.columns if column.is_generated)
@@ -69,6 +76,81 @@ def list_written_cells(putback: Putback, shown_cells: frozenset[Cell], catalog: 
         for other in sorted(_list_trigger_tables(table, catalog)):
             yield from ((other, name) for name in _list_cell_names(catalog.tables[other]))
             tables += [] if other in tables else [other]
+
+
+def find_selected_cells(putback: Putback, catalog: Catalog) -> frozenset[Cell]:
+    """Return the columns that each INSERT of `putback` into their table fills with data from its tables.
+
+    A default, a constant or a function of the incoming row may stand in for a value of another share.
+    """
+    names: dict[str, set[str]] = {}
+    for statement in putback.list_statements():
+        if isinstance(tree := parse_statement(statement.sql, catalog.dialect), exp.Insert):
+            table = get_table_name(get_target(tree), catalog)
+            selected = _find_selected_columns(tree, catalog.tables.get(table))
+            names[table] = names.get(table, selected) & selected
+    return frozenset((table, name) for table in names for name in names[table])
+
+
+def _find_selected_columns(insert: exp.Insert, table: Table | None) -> set[str]:
+    source = insert.expression
+    if isinstance(source, exp.Values) and len(source.expressions) == 1:
+        values = source.expressions[0].expressions
+    elif isinstance(source, exp.Select) and not source.is_star:
+        values = source.expressions
+    else:
+        return set()
+    columns = (
+        insert.this.expressions or [each for each in table.columns if not each.is_generated] if table else ()
+    )
+    return {column.name for column, value in zip(columns, values, strict=False) if value.find(exp.Column)}
+
+
+def find_row_local_cells(putback: Putback, key: Collection[str], catalog: Catalog) -> frozenset[Cell]:
+    """Return the columns that `putback` writes only in the base row of an updated view row with `key`.
+
+    The result is empty if `putback` accepts insertions.
+    """
+    if putback.on_insert is not None or putback.program is not None:
+        return frozenset()
+    parameters = {f"{row}_{name}" for row in ("old", "new") for name in key}
+    keyed = tuple(each for each in putback.on_update or () if _is_keyed_update(each.sql, parameters, catalog))
+    others = tuple(each for each in putback.on_update or () if each not in keyed)
+    cells = list_assigned_cells(putback, catalog)
+    return frozenset(
+        (table, name)
+        for table, names in _list_writes(Putback("", on_update=keyed), catalog)
+        for name in names
+    ).difference(
+        list_assigned_cells(structs.replace(putback, on_update=others), catalog),
+        _list_derived_cells(cells, catalog),
+    )
+
+
+def _is_keyed_update(sql: str, parameters: set[str], catalog: Catalog) -> bool:
+    """Return whether `sql` is an UPDATE that equates each primary key column with one of `parameters`."""
+    tree = parse_statement(sql, catalog.dialect)
+    if not isinstance(tree, exp.Update) or not (where := tree.args.get("where")):
+        return False
+    target = get_target(tree)
+    table = catalog.tables.get(get_table_name(target, catalog))
+    condition = where.this.unnest()
+    equated = {
+        column.name
+        for term in (condition.flatten() if isinstance(condition, exp.And) else [condition])
+        if isinstance(term, exp.EQ)
+        for column, value in permutations((term.this, term.expression))
+        if isinstance(column, exp.Column) and column.table in ("", target.alias_or_name)
+        if _get_parameter_name(value) in parameters
+    }
+    return table is not None and bool(table.primary_key) and equated.issuperset(table.primary_key)
+
+
+def _get_parameter_name(value: exp.Expression) -> str:
+    """Return the name of the parameter that `value` is, apart from casts, or an empty string."""
+    while isinstance(value, exp.Cast | exp.Paren):
+        value = value.this
+    return value.name if isinstance(value, exp.Placeholder) else ""
 
 
 def list_cascaded_deletions(putback: Putback, catalog: Catalog) -> set[str]:
