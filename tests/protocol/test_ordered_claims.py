@@ -1,6 +1,7 @@
 """Bookings that each claim the vehicle that has waited longest."""
 
 from random import Random
+from unittest.mock import patch
 
 import pytest
 
@@ -8,6 +9,8 @@ from dejima.config.model import RejectRule, Settings, Share
 from dejima.engine.jobs import RunTrials
 from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.model.transactions import Status
+from dejima.protocol.attempts import pipeline
+from dejima.protocol.links import LinkMonitor
 from dejima.protocol.messages import Decision
 from dejima.verification.simulation.network import Conditions
 from tests.protocol.claim_runs import run_claim_seed
@@ -56,6 +59,25 @@ def test_overlapping_claims_wait_for_no_lock():
 
     assert statuses == [Status.COMMITTED] * 60
     assert scenario.get_counter("lock_waits") == 0
+
+
+def test_wait_for_a_range_is_no_slow_vote():
+    scenario, _ = book_rides([], "new.id < 0")
+    decisions = scenario.hold_messages(Decision, receiver="d")
+    bookings = []
+    with (
+        patch.object(pipeline, "MAX_PREDECESSOR_COUNT", 0),
+        patch.object(LinkMonitor, "record_own_vote", autospec=True) as record_vote,
+    ):
+        for index in (3, 4):
+            action = SqlAction(f"INSERT INTO ride VALUES ({index}, {index % 3})")
+            bookings.append(scenario.submit_transaction("abc"[index % 3], action))
+            scenario.run_for(0.04)
+        scenario.release_messages(decisions)
+        assert [scenario.wait_for_status(booking) for booking in bookings] == [Status.COMMITTED] * 2
+
+    assert scenario.get_counter("claim_waits") > 0
+    assert max(call.args[1] for call in record_vote.call_args_list) < 0.03
 
 
 @pytest.mark.xfail(reason="in some schedules, a claim that overlaps an apply repeats its trial")

@@ -104,6 +104,7 @@ class LockWaits:
     def _queue_claim(self, participation: ParticipantState) -> bool:
         """Return whether an ordered claim may wait for its range. If not, fail the attempt."""
         self._outbox.counters["claim_waits"] += 1
+        participation.has_waited = True
         if len(participation.blockers) >= MAX_CLAIM_BACKLOG:
             message = "too many writes wait for the same rows"
             refusal = Refusal(Status.OVERLOADED, "queue_full", message, self._roster.name)
