@@ -5,8 +5,9 @@ from msgspec import structs
 
 from dejima.config.model import Settings, Share
 from dejima.engine.chunks.encoding import unpack_changes
+from dejima.engine.jobs import RunTrials
 from dejima.model.transactions import Status
-from dejima.protocol.messages import ChunkReply, Delta, DeltaOffer
+from dejima.protocol.messages import ChunkReply, Delta, DeltaOffer, Proceed
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 SECRET = 424242
@@ -303,3 +304,19 @@ def test_secret_stays_withheld_if_a_relay_rejects_the_flag():
     action = SqlAction(f"UPDATE item SET secret = {SECRET}, is_public = 0")
     assert scenario.wait_for_status(scenario.submit_transaction("a", action)) is Status.REJECTED
     assert scenario.list_messages(Delta, receiver="c") == []
+
+
+def test_released_changes_need_no_second_trial():
+    scenario = create_scenario("", share_columns("out", "secret", condition="is_public = 1"))
+    trial_jobs = []
+
+    def deliver_result(job, deliver):
+        trial_jobs.extend([job] * isinstance(job, RunTrials))
+        deliver()
+
+    scenario.nodes["b"].deliver_result = deliver_result
+    transaction = scenario.submit_transaction("a", SqlAction(f"UPDATE item SET secret = {SECRET}"))
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    assert len(scenario.list_messages(Proceed, receiver="b")) >= 1
+    assert len(trial_jobs) == 1
+    assert scenario.select_rows("c", "SELECT secret FROM item") == [(SECRET,)]

@@ -60,6 +60,18 @@ class Executor:
             participation, self._evaluate(participation), batch is not None and batch.is_contended
         )
 
+    def release_changes(self, participation: ParticipantState) -> None:
+        """Send the changes that a `Proceed` has released. The execution is still valid and locked."""
+        execution = participation.execution
+        assert execution is not None
+        if execution.refusals or execution.chunks or execution.vote_type is VoteType.RETRACTED:
+            return self.start_evaluation(participation)  # Its vote depends on more than its results.
+        if execution.vote_type is VoteType.WAITING:
+            execution.vote_type, execution.completing_peers = VoteType.YES, None
+            execution.awaited_peers = execution.pending_receivers = ()
+            self._propagator.propagate_changes(participation, execution, execution.results)
+        self._attempts.announce_execution(participation)
+
     def is_evaluating(self, participation: ParticipantState) -> bool:
         return self._runner.has_evaluation(participation)
 

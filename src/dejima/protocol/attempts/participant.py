@@ -122,7 +122,7 @@ class Participant:
                 if not (message.keeps_hints or message.only_deferred):
                     participation.awaited_hints = ()
             if participation.phase in (Phase.EXECUTED, Phase.PREPARED):
-                self._executor.start_evaluation(participation)
+                self._executor.release_changes(participation)
 
     def handle_round_grant(self, sender: str, grant: RoundGrant) -> None:
         """If a running trial misses the grant, its vote asks for another."""

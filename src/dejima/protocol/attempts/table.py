@@ -92,6 +92,10 @@ class AttemptTable:
 
     def record_execution(self, participation: ParticipantState, execution: Execution) -> None:
         participation.finish_evaluation(execution)
+        self.announce_execution(participation)
+
+    def announce_execution(self, participation: ParticipantState) -> None:
+        """Vote on the current execution, and let the attempts that wait for its locks follow it."""
         self.pending_voters[participation] = None
         self._offer_pipelining(participation)
 
