@@ -31,7 +31,7 @@ LAYERS = [
     {"sql"},
     {"model"},
     {"config"},
-    {"errors", "__init__", "verification.__init__"},
+    {"errors", "__init__", "__version__", "verification.__init__"},
 ]
 """A package may import only from the layers after its own."""
 LAYER_INDEXES = {package: index for index, layer in enumerate(LAYERS) for package in layer}

@@ -1,10 +1,10 @@
 """Commands that run in the wrong directory, as the wrong user or with wrong arguments."""
 
 import os
-from importlib.metadata import version
 
 import pytest
 
+from dejima import __version__
 from dejima.errors import DejimaError
 from dejima.tools import postgresql
 from tests.support.alliances import create_item_alliance
@@ -21,8 +21,8 @@ def deployment(tmp_path):
     return DeployedAlliance(create_item_alliance("ab"), tmp_path)
 
 
-def test_version_is_that_of_the_distribution():
-    assert invoke_command("--version") == f"dejima {version('dejima-peer')}"
+def test_version_is_that_of_the_package():
+    assert invoke_command("--version") == f"dejima {__version__}"
 
 
 @requires_root

@@ -15,10 +15,11 @@ from dejima.config.document import split_address
 from dejima.protocol import messages
 from dejima.protocol.consensus import witness_messages
 from dejima.protocol.interface import ProtocolViolationError
-from dejima.runtime.framing import NODE_GREETING, FrameDecoder, decode_payload, encode_frame
+from dejima.runtime.framing import FrameDecoder, decode_payload, encode_frame
 from dejima.runtime.mirror_protocol import MirrorRequest
 from tests.support.alliances import create_item_alliance
 from tests.support.clusters import TIMEOUT_SECONDS, wait_until
+from tests.support.greetings import encode_greeting_frame
 from tests.support.load import submit_continuously
 from tests.support.mutations import generate_mutations
 from tests.support.proxies import create_node_context
@@ -106,7 +107,7 @@ def send_until_closed(cluster, node, data):
 
 
 def encode_stream(message):
-    return encode_frame(NODE_GREETING) + encode_frame(msgpack.encode([message]))
+    return encode_greeting_frame() + encode_frame(msgpack.encode([message]))
 
 
 @pytest.mark.parametrize("message_type", GROUP_MESSAGE_TYPES)
@@ -126,7 +127,7 @@ def test_delegated_update_of_another_group_closes_only_its_connection(cluster):
     ("data", "expected_cause"),
     [
         (encode_frame(b"dejima-node/99"), "unsupported wire protocol b'dejima-node/99'; this node supports"),
-        (encode_frame(NODE_GREETING) + b"\xff\xff\xff\xff", "exceeds max_frame_bytes"),
+        (encode_greeting_frame() + b"\xff\xff\xff\xff", "exceeds max_frame_bytes"),
         (encode_stream([99]), "malformed frame"),
         (encode_stream(generate_value(witness_messages.Recover, random.Random(1))), "c may not send Recover"),
     ],

@@ -13,7 +13,7 @@ from contextlib import suppress
 import httpx
 import pytest
 
-from dejima.runtime.framing import MIRROR_GREETING, NODE_GREETING, encode_frame
+from dejima.runtime.framing import MIRROR_GREETING, NODE_GREETING
 from dejima.runtime.sockets import parse_address
 from dejima.tools.cluster import stop_cluster
 from dejima.tools.publish import publish_alliance
@@ -21,6 +21,7 @@ from tests.operations.test_reconfigure import INCREMENT, add_member, install_fil
 from tests.support.alliances import AllianceBuilder, create_item_alliance, create_item_schema
 from tests.support.clusters import run_command, wait_until
 from tests.support.deployments import MIRROR_PROCESS, DeployedAlliance, allocate_address, invoke_command
+from tests.support.greetings import encode_greeting_frame
 from tests.support.replicas import create_replicated_alliance, find_primary, wait_until_in_sync
 
 TOKEN = "a-token-that-is-removed"
@@ -38,7 +39,7 @@ def accepts_key(cluster, address, key_file, greeting=NODE_GREETING):
     context.load_cert_chain(key_file)
     plain_socket = socket.create_connection(parse_address(address), 60)
     with plain_socket, suppress(OSError), context.wrap_socket(plain_socket) as connection:
-        connection.sendall(encode_frame(greeting))
+        connection.sendall(encode_greeting_frame(greeting))
         return bool(connection.recv(1))
     return False
 

@@ -14,10 +14,11 @@ from dejima.config.launch import WitnessLaunch
 from dejima.config.model import Alliance
 from dejima.errors import ConfigurationError
 from dejima.protocol.interface import ProtocolViolationError
-from dejima.runtime.framing import NODE_GREETING, FrameDecoder, encode_frame
+from dejima.runtime.framing import FrameDecoder, encode_frame
 from dejima.runtime.sockets import parse_address
 from dejima.runtime.tls import TlsIdentity
 from dejima.runtime.transport import Transport
+from tests.support.greetings import encode_greeting_frame
 
 
 class Endpoint:
@@ -131,7 +132,7 @@ async def test_certificate_from_outside_the_alliance_is_refused(network, name, a
     assert outsider.events.empty()
 
 
-GREETING_FRAME = encode_frame(NODE_GREETING)
+GREETING_FRAME = encode_greeting_frame()
 
 
 @pytest.mark.parametrize(

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from dejima import __version__
 from dejima.cli import (
     alliance,
     bench,
@@ -30,9 +31,7 @@ app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
-        from importlib.metadata import version
-
-        typer.echo(f"dejima {version('dejima-peer')}")
+        typer.echo(f"dejima {__version__}")
         raise typer.Exit
 
 

@@ -16,11 +16,13 @@ def show_status(
 ) -> None:
     """Show the state of each peer, and who is blocking what. Exit 1 if something stops transactions."""
     from dejima.tools.endpoints import find_endpoints
-    from dejima.tools.status import describe_notices, describe_problems, fetch_statuses
+    from dejima.tools.status import describe_notices, describe_problems, describe_releases, fetch_statuses
 
     endpoints = find_endpoints(directory) if url is None else create_url_endpoints(url, authority_file)
     statuses = fetch_statuses(endpoints)
     _print_table(statuses)
+    for line in describe_releases(statuses):
+        print(line)
     problems = list(describe_problems(statuses))
     print("\n".join([*problems, *describe_notices(statuses)]) or "Nothing is blocked.")
     raise typer.Exit(1 if problems else 0)
@@ -31,7 +33,8 @@ def _print_table(statuses: "Statuses") -> None:
     from rich.console import Console
     from rich.table import Table
 
-    table = Table("Peer", "State", "Position", "Requests", "Undecided", "Lock waits", box=box.SIMPLE)
+    headers = "Peer", "State", "Position", "Requests", "Undecided", "Lock waits", "Release", "Level"
+    table = Table(*headers, box=box.SIMPLE, pad_edge=False, collapse_padding=True)
     for peer, status in statuses.items():
         if isinstance(status, str):
             table.add_row(peer, "unknown", style="red")
@@ -42,5 +45,5 @@ def _print_table(statuses: "Statuses") -> None:
                 len(status.undecided_attempts),
                 len(status.lock_waits),
             )
-            table.add_row(peer, status.state, *map(str, counts))
+            table.add_row(peer, status.state, *map(str, counts), status.release, str(status.protocol_level))
     Console(markup=False).print(table)

@@ -5,7 +5,14 @@ from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
 
+from dejima import __version__
 from dejima.config.document import Section, load_document, split_address, suggest_name
+from dejima.config.levels import (
+    DEFAULT_PROTOCOL_LEVEL,
+    MAX_PROTOCOL_LEVEL,
+    MIN_PROTOCOL_LEVEL,
+    check_gated_keys,
+)
 from dejima.config.model import Alliance, ColumnType, Group, Settings, SharedTable
 from dejima.config.templates import PLACEHOLDER, MemberSets, expand_template
 
@@ -24,7 +31,10 @@ _NAME_PATTERN = re.compile(r"[a-z][a-z0-9_]*")
 def load_alliance(directory: Path) -> Alliance:
     """Read `directory`/alliance.toml, or raise `ConfigurationError`."""
     document = load_document(directory / ALLIANCE_FILE_NAME)
-    document.check_keys(("name", "peers", "witnesses", "witness_sets", "member_sets", "groups", "settings"))
+    protocol_level = _get_protocol_level(document)  # It explains the unknown keys of a later release.
+    document.check_keys(
+        ("name", "protocol_level", "peers", "witnesses", "witness_sets", "member_sets", "groups", "settings")
+    )
     name = document.get_value("name", str)
     if not 0 < len(name.encode()) <= MAX_NAME_LENGTH:
         raise document.create_error(
@@ -42,11 +52,14 @@ def load_alliance(directory: Path) -> Alliance:
     witness_sets = _load_witness_sets(document, tuple(witnesses), peers)
     set_table = document.get_section("member_sets")
     member_sets = {name: _get_distinct_names(set_table, name, peers) for name in set_table.values}
+    groups = _load_groups(document, peers, member_sets)
+    check_gated_keys(str(document.file), groups, protocol_level)
     return Alliance(
         name=name,
         peers={name: _get_home_witness_set(section, witness_sets) for name, section in peers.items()},
         witness_sets=witness_sets,
-        groups=_load_groups(document, peers, member_sets),
+        groups=groups,
+        protocol_level=protocol_level,
         member_sets=member_sets,
         addresses=_load_addresses(peers | witnesses),
         standby_addresses=_load_standby_addresses(peers, _load_addresses(peers | witnesses).values()),
@@ -65,6 +78,17 @@ def list_witnesses(alliance: Alliance) -> list[str]:
 
 def list_nodes(alliance: Alliance) -> list[str]:
     return [*list_witnesses(alliance), *alliance.peers]
+
+
+def _get_protocol_level(document: Section) -> int:
+    level: int = document.get_value("protocol_level", int, DEFAULT_PROTOCOL_LEVEL)
+    if not MIN_PROTOCOL_LEVEL <= level <= MAX_PROTOCOL_LEVEL:
+        supported = f"{MIN_PROTOCOL_LEVEL} to {MAX_PROTOCOL_LEVEL}"
+        cause = f"release {__version__} supports levels {supported}, and not {level}"
+        raise document.create_error(
+            "protocol_level", cause, "correct it, or install a release with that level"
+        )
+    return level
 
 
 def _check_name(section: Section, key: str, name: str) -> None:

@@ -6,6 +6,8 @@ from typing import Annotated, Literal, Self
 
 from msgspec import Meta, Struct, field
 
+from dejima.config.levels import DEFAULT_PROTOCOL_LEVEL
+
 FAILOVER_TIMEOUT_SECONDS = 3.0
 """A peer with standbys may be silent this much longer before others refuse the writes that need it."""
 MAX_TRIAL_WORKERS = 3
@@ -26,7 +28,9 @@ class ColumnType(StrEnum):
     JSON = "json"
 
 
-class SharedTable(Struct, frozen=True):
+class SharedTable(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Logs and digests hold its encoding, which a new field does not change while it has its default."""
+
     key: tuple[str, ...]
     columns: dict[str, ColumnType]
 
@@ -40,7 +44,9 @@ class SharedTable(Struct, frozen=True):
         return not self == other
 
 
-class Group(Struct, frozen=True):
+class Group(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Its encoding is as stable as that of `SharedTable`."""
+
     members: tuple[str, ...]
     tables: dict[str, SharedTable]
 
@@ -94,6 +100,8 @@ class Alliance(Struct, frozen=True, dict=True):
     """For the `for_each` of shares. `groups` is already expanded."""
     standby_addresses: dict[str, tuple[str, ...]] = {}
     """Of each peer that has standbys. An address is "" until `cluster up` chooses it."""
+    protocol_level: int = DEFAULT_PROTOCOL_LEVEL
+    """With which a new data directory begins, and to which a publication raises the others."""
 
     def list_addresses(self, node: str) -> list[str]:
         """Return the address of each replica of `node`, or none for an unknown node."""

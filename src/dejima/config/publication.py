@@ -27,6 +27,13 @@ class Publication(Struct, frozen=True):
     """For each peer, the other members of its groups."""
 
 
+class LevelOrder(Struct, frozen=True):
+    """What the authority signs to raise the protocol level. Nodes pass it on in their greetings."""
+
+    alliance_name: str
+    protocol_level: int
+
+
 class EditReport(Struct, frozen=True):
     """What a node has changed in its own alliance.toml. A node that gets a publication late needs this."""
 

@@ -39,6 +39,9 @@ def list_notices(peer: str, status: PeerStatus) -> Iterator[str]:
     expiry_time = status.certificate_expiry_time
     if expiry_time is not None and expiry_time - time.time() < EXPIRY_NOTICE_SECONDS:
         yield f"{peer}: the certificate expires on {datetime.fromtimestamp(expiry_time, UTC):%F at %R} UTC"
+    if status.configured_protocol_level > status.protocol_level:
+        level = status.configured_protocol_level
+        yield f"{peer}: protocol_level={level} of its alliance.toml awaits `dejima alliance publish`"
     for node, seconds in status.slow_nodes.items():
         yield f"{peer}: {node} is slow, with a round trip of {1000 * seconds:.0f} ms"
     for index, replica in enumerate(status.replicas):

@@ -136,3 +136,10 @@ class PeerStatus(Struct):
     """The Unix time at which the certificate of this peer expires."""
     nodes_with_database_problem: list[str] = []
     """The partners that have recently reported a `database_problem`."""
+    release: str = ""
+    protocol_level: int = 0
+    """The level that is in effect at this peer."""
+    configured_protocol_level: int = 0
+    """The level in its alliance.toml, which takes effect only through a publication."""
+    node_releases: dict[str, str] = {}
+    """Of the witnesses, peers, standbys and the mirror process, each at its latest connection."""

@@ -10,6 +10,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
+from dejima.config.levels import MIN_PROTOCOL_LEVEL
 from dejima.engine.copies.range_digests import KeyRanges, RangeSummary
 from dejima.engine.keys.key_changes import KeyHistory
 from dejima.model.changes import Row, RowChange, RowUpdate, SideEffect
@@ -22,7 +23,7 @@ Hint = tuple[str, str, int]
 """A peer, and its digests of a shape to withhold and of the count of changed cells that ends the wait."""
 
 
-class _Message(Struct, array_like=True, gc=False):
+class _Message(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
     pass
 
 
@@ -61,6 +62,8 @@ class Header(_Message):
     """Whether the attempt may pipeline on a younger one. If that causes a deadlock, both abort."""
     clock_offset_seconds: int = 0
     """See `Commit.clock_offset_seconds`."""
+    protocol_level: int = MIN_PROTOCOL_LEVEL
+    """The coordinator's when the attempt began. It holds at every participant, also across a raise."""
 
 
 class Delta(_Message, tag=1):

@@ -51,6 +51,10 @@ class Peer(PeerAssembly):
         """Tell how many trial jobs the driver can run at once without slowing each other."""
         self._runner.concurrent_job_count = job_count
 
+    def set_protocol_level(self, level: int) -> None:
+        """Tell the level that is in effect, before any message of that level is passed in."""
+        self._roster.protocol_level = level
+
     def set_retention_clock(self, read_time: Callable[[], float]) -> None:
         """Tell by which clock the database expires results, unless it is the wall time."""
         self._digest_store.read_retention_time = read_time

@@ -13,7 +13,7 @@ from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.messages import Stage
 
 
-class _Record(Struct, array_like=True, gc=False):
+class _Record(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
     pass
 
 
@@ -213,16 +213,16 @@ class WitnessCheckpoint(_Record, tag=24):
 # Read only by `dejima.protocol.upgrade`.
 
 
-class EntryAppended(_Record, tag=40):
+class EntryAppended(_Record, tag=40, forbid_unknown_fields=False):
     payload: bytes
 
 
-class SnapshotInstalled(_Record, tag=41):
+class SnapshotInstalled(_Record, tag=41, forbid_unknown_fields=False):
     snapshot: tuple[int, int, bytes]
     """(epoch, index, encoded records that replace every entry up to that index)."""
 
 
-class EpochPromised(_Record, tag=42):
+class EpochPromised(_Record, tag=42, forbid_unknown_fields=False):
     epoch: int
 
 

@@ -5,7 +5,7 @@ from msgspec import Struct
 from dejima.protocol.identifiers import AttemptId
 
 
-class _Message(Struct, array_like=True, gc=False):
+class _Message(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
     pass
 
 

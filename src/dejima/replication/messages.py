@@ -19,7 +19,7 @@ REQUEST_TIMEOUT_SECONDS = 30.0
 logger = logging.getLogger(__name__)
 
 
-class _Message(Struct, array_like=True, gc=False):
+class _Message(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
     pass
 
 

@@ -7,7 +7,16 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, cast
 
 from dejima.protocol.interface import ProtocolViolationError
-from dejima.runtime.framing import FrameDecoder, Origin, check_greeting, encode_frame
+from dejima.runtime.framing import (
+    CAPABILITIES_PREFIX,
+    MIRROR_GREETING,
+    Capabilities,
+    FrameDecoder,
+    Origin,
+    decode_greeting,
+    encode_frame,
+    encode_greeting,
+)
 from dejima.runtime.sockets import configure_socket
 from dejima.runtime.tls import Certificate, TlsIdentity, read_certificate
 from dejima.runtime.tls_stream import TlsStream
@@ -26,7 +35,7 @@ class ConnectionHandler(Protocol):
     """Raising `ProtocolViolationError` from a method closes the connection."""
 
     def handle_established(self, connection: "Connection") -> None:
-        """Each side has accepted the other's identity, and the wire versions match."""
+        """Each side has accepted the other's identity, and both support the higher protocol level."""
 
     def handle_frame(self, connection: "Connection", payload: bytes) -> None: ...
 
@@ -38,6 +47,8 @@ class Connection(TlsStream):
     """Closes as soon as the other side's certificate is revoked or expires."""
 
     _certificate: Certificate
+    capabilities: Capabilities
+    """Of the other side, once the connection is established."""
 
     def __init__(
         self,
@@ -81,6 +92,7 @@ class Connection(TlsStream):
         super().connection_lost(error)
         _handshaking_connections.discard(self)
         self._identity.reload_listeners.discard(self._check_certificate)
+        self._identity.levels.listeners.discard(self._announce_level)
         if self._expiry_timer is not None:
             self._expiry_timer.cancel()
         self._handler.handle_closed(self)
@@ -109,7 +121,20 @@ class Connection(TlsStream):
         self._certificate = read_certificate(self._tls)
         self._identity.reload_listeners.add(self._check_certificate)
         self._check_certificate()
-        self.send_frame(self.greeting)
+        self.send_frame(encode_greeting(self.greeting, self._identity.levels.get_capabilities()))
+        if self.greeting != MIRROR_GREETING:  # A mirror sends only replies, at the level of the request.
+            self._identity.levels.listeners.add(self._announce_level)
+
+    def _announce_level(self) -> None:
+        levels = self._identity.levels
+        try:
+            if self.is_established:
+                levels.check_support(self.node, self.capabilities)
+        except ProtocolViolationError as error:
+            return self.abort(str(error))
+        if self._is_congested:
+            self.abort()  # The frame would be dropped, and later ones would arrive without it.
+        self.send_frame(encode_greeting(b"", levels.get_capabilities()))
 
     def _check_certificate(self) -> None:
         if self._expiry_timer is not None:
@@ -125,15 +150,22 @@ class Connection(TlsStream):
     def _handle_plaintext(self, plaintext: bytes) -> None:
         try:
             for payload in self._decoder.decode_frames(plaintext):
-                if self.is_established:
-                    self._handler.handle_frame(self, payload)
-                else:
+                if not self.is_established:
                     self._handle_greeting(payload)
+                elif payload.startswith(CAPABILITIES_PREFIX):
+                    self._handle_capabilities(decode_greeting(payload, b"")[1])
+                else:
+                    self._handler.handle_frame(self, payload)
         except ProtocolViolationError as error:
             self.abort(str(error) or type(error).__name__)
 
     def _handle_greeting(self, greeting: bytes) -> None:
-        self.origin = check_greeting(greeting, self.greeting.partition(b" ")[0])
+        self.origin, capabilities = decode_greeting(greeting, self.greeting.partition(b" ")[0])
+        self._handle_capabilities(capabilities)
         self._end_handshake_limits()
         self.is_established = True
         self._handler.handle_established(self)
+
+    def _handle_capabilities(self, capabilities: Capabilities) -> None:
+        self.capabilities = capabilities
+        self._identity.levels.handle_greeting(self.node, capabilities)

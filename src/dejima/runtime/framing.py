@@ -1,15 +1,22 @@
-"""Length-prefixed frames, and the greeting that is the first frame in each direction."""
+"""Length-prefixed frames, and the greeting that is the first frame in each direction.
+
+A greeting is the kind of connection, an optional `Origin`, a line feed and the sender's `Capabilities`.
+Every release must be able to read it.
+"""
 
 import re
 import struct
 from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
+from msgspec import Struct, msgpack
+
 from dejima.protocol.interface import ProtocolViolationError
 
-WIRE_VERSION = 3
-NODE_GREETING = b"dejima-node/%d" % WIRE_VERSION
-MIRROR_GREETING = b"dejima-mirror/%d" % WIRE_VERSION
+NODE_GREETING = b"dejima-node"
+MIRROR_GREETING = b"dejima-mirror"
+CAPABILITIES_PREFIX = b"\n"
+"""A frame that starts with it repeats the capabilities after a raise. No message starts with an integer."""
 MAX_FRAME_BYTES = 256 << 20
 
 _LENGTH = struct.Struct(">I")
@@ -30,6 +37,30 @@ class Origin(NamedTuple):
         return greeting if self == Origin() else b"%b %d %d %d" % (greeting, *self)
 
 
+class Capabilities(Struct, frozen=True):
+    """Later releases may add fields, which this one ignores."""
+
+    release: str
+    min_level: int
+    max_level: int
+    level: int
+    """The protocol level that is in effect at the sender, or 0 for a publisher that raises none."""
+    signed_order: bytes = b""
+    """The `LevelOrder` for `level`, unless the sender began with that level."""
+    max_copy_level: int | None = None
+    """The highest level that all standbys or the mirror process of a peer support. 0 if that is unknown."""
+
+
+def encode_greeting(greeting: bytes, capabilities: Capabilities) -> bytes:
+    return greeting + CAPABILITIES_PREFIX + msgpack.encode(capabilities)
+
+
+def decode_greeting(payload: bytes, expected_greeting: bytes) -> tuple[Origin, Capabilities]:
+    greeting, _, capabilities = payload.partition(CAPABILITIES_PREFIX)
+    origin = check_greeting(greeting, expected_greeting)
+    return origin, decode_payload(msgpack.Decoder(Capabilities).decode, capabilities)
+
+
 def encode_frame(payload: bytes) -> bytes:
     return _LENGTH.pack(len(payload)) + payload
 
@@ -39,7 +70,8 @@ def decode_payload(decode: Callable[[bytes], _Decoded], payload: bytes) -> _Deco
     try:
         return decode(payload)
     except Exception as error:
-        raise ProtocolViolationError(f"malformed frame: {type(error).__name__}") from error
+        cause = f"malformed frame, or one with an unknown message type or field: {type(error).__name__}"
+        raise ProtocolViolationError(cause) from error
 
 
 def check_greeting(greeting: bytes, expected_greeting: bytes) -> Origin:

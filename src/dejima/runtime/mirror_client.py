@@ -19,7 +19,13 @@ from dejima.errors import StorageError
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime import mirror_protocol as requests
 from dejima.runtime.exchanges import EventLoopExchange, Exchange, retry_until_ready, wait_for_reply
-from dejima.runtime.framing import MIRROR_GREETING, FrameDecoder, check_greeting, encode_frame
+from dejima.runtime.framing import (
+    MIRROR_GREETING,
+    FrameDecoder,
+    decode_greeting,
+    encode_frame,
+    encode_greeting,
+)
 from dejima.runtime.sockets import CONNECT_TIMEOUT_SECONDS, configure_socket, parse_address
 from dejima.runtime.tls import MAX_RECORD_BYTES, TlsIdentity, read_certificate
 from dejima.storage.archive import decode_archived_segment
@@ -51,6 +57,7 @@ class RemoteMirror:
         self._upload_path = upload_path
         self._socket: ssl.SSLSocket | None = None
         self._decoder = FrameDecoder()
+        self._announced_level = 0
 
     @property
     def is_connected(self) -> bool:
@@ -72,8 +79,16 @@ class RemoteMirror:
                 self._socket.setblocking(False)
             self._decoder = FrameDecoder()
             self._certificate = read_certificate(self._socket)
-            greeting = wait_for_reply(self._exchange_frames(MIRROR_GREETING), WRITE_TIMEOUT_SECONDS)
-            check_greeting(greeting, MIRROR_GREETING)
+            greeting = self._create_greeting(MIRROR_GREETING)
+            greeting = wait_for_reply(
+                self._exchange_frames(greeting, is_greeting=True), WRITE_TIMEOUT_SECONDS
+            )
+            self._identity.levels.record_copy(self._address, decode_greeting(greeting, MIRROR_GREETING)[1])
+
+    def _create_greeting(self, greeting: bytes) -> bytes:
+        capabilities = self._identity.levels.get_capabilities()
+        self._announced_level = capabilities.level
+        return encode_greeting(greeting, capabilities)
 
     def write_frame(self, frame: LogFrame) -> None:
         self._execute(requests.WriteFrames((frame,)))
@@ -171,13 +186,16 @@ class RemoteMirror:
             reply = yield from self._exchange_frames(payload)
         return reply
 
-    def _exchange_frames(self, payload: bytes) -> Exchange[bytes]:
+    def _exchange_frames(self, payload: bytes, *, is_greeting: bool = False) -> Exchange[bytes]:
         with self._translate_errors():
             if connection := self._socket:
                 self._identity.check_certificate(self._certificate, self._identity.name)
                 if self._identity.contexts.own_certificate.generation != self._own_generation:
                     raise ConnectionError("it must see this peer's new certificate to revoke the old one")
-                frame = memoryview(encode_frame(payload))
+                data = encode_frame(payload)
+                if self._announced_level != self._identity.levels.level and not is_greeting:
+                    data = encode_frame(self._create_greeting(b"")) + data
+                frame = memoryview(data)
                 while frame:
                     sent_bytes = yield from retry_until_ready(connection, connection.send, frame)
                     frame = frame[sent_bytes:]

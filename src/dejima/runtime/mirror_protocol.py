@@ -12,7 +12,7 @@ CHUNK_BYTES = 4 << 20
 """Files and larger requests travel in chunks of this size, because a wire frame has a limit."""
 
 
-class _Request(Struct, array_like=True, gc=False):
+class _Request(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
     pass
 
 

@@ -11,6 +11,7 @@ from dejima.config.model import Alliance
 from dejima.config.publication import PUBLISHER_NAME
 from dejima.errors import ConfigurationError
 from dejima.protocol.interface import ProtocolViolationError
+from dejima.runtime.levels import LevelState
 
 MAX_RECORD_BYTES = 16384
 EXPIRY_NOTICE_SECONDS = 30 * 86_400
@@ -35,13 +36,14 @@ class TlsContexts(NamedTuple):
 
 
 class TlsIdentity:
-    """The credentials of a node, and the one check of other nodes' credentials."""
+    """The credentials and the protocol level of a node, and the one check of other nodes' credentials."""
 
     contexts: TlsContexts
     _alliance: Alliance
 
     def __init__(self, launch: NodeLaunch) -> None:
         self.name = launch.name
+        self.levels = LevelState(launch)
         self.reload_listeners: set[Callable[[], None]] = set()
         """Each open connection repeats `check_certificate` in one."""
         self.check_generation: Callable[[int], None] = lambda _: None

@@ -147,6 +147,9 @@ async def start_peer(
     )
     peer = Peer(files, managed_database, scans, recovery.state, secret, Random(), time.time())
     peer.set_trial_concurrency(1 + launch.trial_workers)  # The server runs one job while workers compute.
+    levels = process.identity.levels
+    peer.set_protocol_level(levels.level)
+    levels.listeners.add(lambda: peer.set_protocol_level(levels.level))
     peer.set_retention_clock(recovery.clock.read_time)
     peer.discard_when_ready(storage.unlogged_prepared_ids)
     peer.reconfiguration.set_script_check(_is_script_current)
@@ -224,7 +227,7 @@ async def start_peer(
     process.get_fence_reason = lambda: service.get_status().fence_reason
     process.drain = drain
     process.allow_repairs = peer.reconfiguration.allow_repairs
-    service.get_certificate_expiry_time = process.get_certificate_expiry_time
+    service.add_process_status = process.add_process_status
     process.reloader.loaders.append(load_credentials)
     process.reloader.install_launch = service.install_launch
     process.reloader.check_launch = service.check_launch

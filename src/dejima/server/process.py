@@ -11,6 +11,9 @@ from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
 
+from dejima import __version__
+from dejima.config.alliance import ALLIANCE_FILE_NAME
+from dejima.config.document import split_address
 from dejima.config.launch import (
     RELOAD_MODE_FILE_NAME,
     Launch,
@@ -19,7 +22,9 @@ from dejima.config.launch import (
     ReloadMode,
     WitnessLaunch,
 )
+from dejima.config.levels import check_gated_keys
 from dejima.errors import DejimaError
+from dejima.protocol.interface import PeerStatus
 from dejima.runtime.gossip import Gossip
 from dejima.runtime.tls import EXPIRY_NOTICE_SECONDS, TlsIdentity
 from dejima.server.publications import PublicationStore
@@ -36,6 +41,18 @@ logger = logging.getLogger(__name__)
 
 def get_directory_owner(launch: NodeLaunch) -> str:
     return f"{launch.alliance.name}/{launch.name}"
+
+
+def _list_copies(launch: Launch) -> dict[str, str]:
+    """Return the names of a peer's mirror process and of its other replicas, by address."""
+    if not isinstance(launch, PeerLaunch):
+        return {}
+    names = {
+        address: f"{launch.name}.standby{index}"
+        for index, address in enumerate(launch.alliance.list_addresses(launch.name))
+        if index != launch.replica_index
+    }
+    return names | ({launch.mirror: f"{launch.name}.mirror"} if split_address(launch.mirror) else {})
 
 
 class NodeProcess:
@@ -61,9 +78,12 @@ class NodeProcess:
             credentials_launch = inherited_files.copy_credentials()
             self.client_key_copy = copy_client_key(credentials_launch).client_certificate_file
         self.identity = TlsIdentity(publications.merge_into(credentials_launch))
+        self.identity.levels.owns_directory = True
+        self.identity.levels.copy_names = _list_copies(self.launch)
+        self._check_level(launch)
         self.credentials = read_credentials(credentials_launch)
         self.reloader = Reloader(launch, publications)
-        self.reloader.loaders += [self.identity.prepare_reload, self._load_credentials]
+        self.reloader.loaders += [self._check_level, self.identity.prepare_reload, self._load_credentials]
         self.reloader.hooks.append(self._use_launch)
         self.gossip = Gossip(
             publications,
@@ -85,6 +105,13 @@ class NodeProcess:
         self.are_standbys_informed: Callable[[], bool] = lambda: True
         """Whether the standbys that could take over know the credentials that this process has removed."""
 
+    def _check_level(self, launch: Launch) -> Activation:
+        """The level in the files may not have been published yet."""
+        if isinstance(launch, PeerLaunch):
+            groups = launch.alliance.get_groups(launch.name)
+            check_gated_keys(ALLIANCE_FILE_NAME, groups, self.identity.levels.level)
+        return lambda: None
+
     def _load_credentials(self, launch: Launch) -> Activation:
         return partial(setattr, self, "credentials", read_credentials(launch))
 
@@ -96,6 +123,7 @@ class NodeProcess:
     def _use_launch(self, launch: Launch) -> None:
         self.launch = launch
         self.identity.reload_alliance(launch.alliance)
+        self.identity.levels.copy_names = _list_copies(launch)
 
     async def run_until_stopped(self, reload_launch: Callable[[], Launch]) -> None:
         loop = asyncio.get_running_loop()
@@ -126,6 +154,12 @@ class NodeProcess:
     def report_failure(self, error: BaseException) -> None:
         if not self.failure.done():
             self.failure.set_result(error)
+
+    def add_process_status(self, status: PeerStatus) -> None:
+        status.certificate_expiry_time = self.get_certificate_expiry_time()
+        status.release, status.protocol_level = __version__, self.identity.levels.level
+        status.configured_protocol_level = self.launch.alliance.protocol_level
+        status.node_releases = self.identity.levels.list_releases()
 
     def get_certificate_expiry_time(self) -> float:
         """Return the Unix time at which the first of the loaded certificates expires."""

@@ -64,7 +64,7 @@ class RunningPeer:
         self._has_successor = False
         """A standby will resolve the attempts that are open when this process stops."""
         self._next_probe_time = 0.0
-        self.get_certificate_expiry_time: Callable[[], float | None] = lambda: None
+        self.add_process_status: Callable[[PeerStatus], None] = lambda _: None
         self._commit_listeners: list[Callable[[], None]] = []
         self._announced_position = peer.position
         driver.poll_listeners.append(self._announce_commits)
@@ -243,7 +243,7 @@ class RunningPeer:
             self._next_probe_time = monotonic() + PROBE_INTERVAL_SECONDS
             self._call_peer(self._peer.probe_neighbors, time())
         status = self._peer.get_status(time())
-        status.certificate_expiry_time = self.get_certificate_expiry_time()
+        self.add_process_status(status)
         status.database_problem = self._database.adapter.get_problem()
         writer = self._driver.writer
         status.counters["log_syncs"] = writer.sync_count

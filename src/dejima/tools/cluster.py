@@ -8,7 +8,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from dejima.config.alliance import list_nodes
 from dejima.config.document import suggest_name
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.config.model import Alliance
@@ -31,7 +30,6 @@ from dejima.tools.plan import (
     Plan,
     create_local_plan,
     create_manifest,
-    list_standbys,
     read_plan,
     write_plan,
 )
@@ -154,12 +152,6 @@ def _check_node_name(directory: Path, name: str) -> None:
 
 def _write_launches(directory: Path, alliance: Alliance, plan: Plan, names: list[str]) -> Manifest:
     """Write the launch files of `names` and their entries in cluster.json. The caller holds the lock."""
-    standbys = [name for peer in alliance.standby_addresses for name in list_standbys(alliance, peer)]
-    if unplaced := [name for name in list_nodes(alliance) + standbys if name not in plan.nodes]:
-        command = "place" if plan.has_inventory else "up"
-        raise ClusterError(
-            f"alliance.toml has new nodes ({', '.join(unplaced)}); run `dejima cluster {command}`"
-        )
     run_directory, factory = RunDirectory(directory), LaunchFactory(directory, alliance, plan)
     is_partial = len(names) < len(plan.nodes) and run_directory.manifest_file.exists()
     manifest = read_manifest(directory) if is_partial else create_manifest(directory, plan)

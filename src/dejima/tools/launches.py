@@ -28,6 +28,25 @@ def get_storage_directory(directory: Path, host: Host) -> Path:
     return directory.resolve() / Path(expanded).expanduser()
 
 
+def resolve_addresses(alliance: Alliance, plan: Plan) -> Alliance:
+    """Return `alliance` with the address of every node and standby."""
+    standbys = [name for peer in alliance.standby_addresses for name in list_standbys(alliance, peer)]
+    if unplaced := [name for name in list_nodes(alliance) + standbys if name not in plan.nodes]:
+        command = "place" if plan.has_inventory else "up"
+        raise ClusterError(
+            f"alliance.toml has new nodes ({', '.join(unplaced)}); run `dejima cluster {command}`"
+        )
+    addresses = {name: plan.get_address(name) for name in list_nodes(alliance)}
+    standby_addresses = {
+        peer: configured
+        if all(configured) and not plan.has_inventory
+        else tuple(map(plan.get_address, list_standbys(alliance, peer)))
+        for peer, configured in alliance.standby_addresses.items()
+    }
+    addresses |= {} if plan.has_inventory else alliance.addresses
+    return msgspec.structs.replace(alliance, addresses=addresses, standby_addresses=standby_addresses)
+
+
 class LaunchFactory:
     def __init__(self, directory: Path, alliance: Alliance, plan: Plan) -> None:
         self.operator_urls: dict[str, str] = {}
@@ -36,16 +55,7 @@ class LaunchFactory:
         self._run_directory = RunDirectory(directory)
         self._plan = plan
         self._configured_addresses = {} if plan.has_inventory else alliance.addresses
-        addresses = {name: plan.get_address(name) for name in list_nodes(alliance)}
-        standby_addresses = {
-            peer: configured
-            if all(configured) and not plan.has_inventory
-            else tuple(map(plan.get_address, list_standbys(alliance, peer)))
-            for peer, configured in alliance.standby_addresses.items()
-        }
-        self._alliance = msgspec.structs.replace(
-            alliance, addresses=addresses | self._configured_addresses, standby_addresses=standby_addresses
-        )
+        self._alliance = resolve_addresses(alliance, plan)
 
     def create_launch(self, name: str) -> Launch:
         """Return the launch of node `name`. This starts the PostgreSQL server that a peer asks for."""

@@ -82,6 +82,18 @@ def describe_problems(statuses: Statuses) -> Iterator[str]:
         yield f"{node} is unreachable from {', '.join(peers)}"
 
 
+def describe_releases(statuses: Statuses) -> Iterator[str]:
+    """Yield one line per release, with the nodes that have no status of their own. Peers report those."""
+    peers = {peer: status for peer, status in statuses.items() if isinstance(status, PeerStatus)}
+    releases = {node: release for status in peers.values() for node, release in status.node_releases.items()}
+    nodes_by_release: dict[str, list[str]] = defaultdict(list)
+    for node, release in sorted(releases.items()):
+        if node not in peers:
+            nodes_by_release[release].append(node)
+    for release, nodes in sorted(nodes_by_release.items()):
+        yield f"Release {release}: {', '.join(nodes)}"
+
+
 def describe_notices(statuses: Statuses) -> Iterator[str]:
     for peer, status in statuses.items():
         if isinstance(status, PeerStatus):

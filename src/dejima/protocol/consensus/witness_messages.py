@@ -8,14 +8,14 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 
-class _Message(Struct, array_like=True, gc=False):
+class _Message(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
     pass
 
 
 # Between a peer and a witness.
 
 
-class CommitRecord(_Message):
+class CommitRecord(_Message, forbid_unknown_fields=False):  # Logs of release 0.1.0 have a third field.
     timestamp: int
     revisions: dict[str, int]
     """The revision that each participant applies."""

@@ -23,7 +23,11 @@ _MAX_DEFERRED_DELTA_COUNT = 4096
 
 
 def compute_fingerprint(group: Group) -> int:
-    encoded = msgspec.msgpack.encode([sorted(group.members), sorted(group.tables.items())])
+    """Hash the definition. A field of `Group` or `SharedTable` counts only without its default value."""
+    parts: list[object] = [sorted(group.members), sorted(group.tables.items())]
+    options = msgspec.to_builtins(msgspec.structs.replace(group, members=(), tables={}), order="sorted")
+    del options["members"], options["tables"]
+    encoded = msgspec.msgpack.encode([*parts, options] if options else parts)
     return int.from_bytes(blake2b(encoded, digest_size=7).digest())
 
 

@@ -24,11 +24,13 @@ def compute_distances(groups: Iterable[Group], start: str) -> dict[str, int]:
 
 
 class Roster:
-    """At a peer, only `Installer` changes it."""
+    """At a peer, only `Installer` changes its nodes and groups."""
 
     def __init__(self, name: str, alliance: Alliance) -> None:
         self.name = name
         self.alliance = alliance
+        self.protocol_level = alliance.protocol_level
+        """The level in effect, which the driver has stored. It never falls while the peer runs."""
         self.group_labels: dict[str, str] = {}
         """The label under which this peer votes for each key of `Cascade.checksums`."""
         self.listed_peers = alliance.peers.keys()
