@@ -107,12 +107,6 @@ def test_comparison_descends_until_the_samples_are_complete(monkeypatch):
     assert list_differences(rows) == []
 
 
-def test_digests_equal_those_of_protocol_version_1():
-    table = SharedTable(("id",), {"id": ColumnType.INTEGER, "body": ColumnType.TEXT})
-    summary = ranges.summarize_rows([(1, "a"), (2, None), (2, "b")], table, ranges.KeyRanges())
-    assert summary == ranges.RangeSummary(3, {306: 16941183502131518013, 136: 8300659816304607763}, [])
-
-
 def test_member_of_more_groups_than_scanners_is_verified_from_all_sides_under_writes(start_alliance):
     neighbors = "bcdefg"
     cluster = start_alliance(create_item_alliance(*(f"a{name}" for name in neighbors)))

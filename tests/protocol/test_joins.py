@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from dejima.config.model import ColumnType, Group, Share, SharedTable
 from dejima.model.transactions import Status
 from dejima.protocol.membership.plan import Files
+from dejima.protocol.membership.tracking import TrackedCopy
 from dejima.protocol.messages import CopyChunk, Decision, GroupOffer, Stage
-from tests.protocol.scenarios import SqlAction, create_rule_scenario
+from tests.protocol.scenarios import Scenario, SqlAction, create_rule_scenario
 
 TABLE = SharedTable(("id",), dict.fromkeys(("id", "value"), ColumnType.INTEGER))
 SCHEMA = """CREATE TABLE entry (id INTEGER PRIMARY KEY, value INTEGER); INSERT INTO entry VALUES (1, 0);
@@ -180,3 +181,31 @@ def test_evicted_member_returns_only_with_equal_rows():
     scenario.run_for(5.0)
     assert get_record(scenario, "a", "base").definition.members == ("a", "b")
     assert is_refused(scenario, "a", "base")
+
+
+def test_first_start_continues_after_an_upgrade_has_changed_the_checksums(monkeypatch):
+    """Member a has started the group and logged its checksum, and b has not heard of that."""
+    filters, compute_checksum = [], TrackedCopy.compute_checksum
+
+    def start_only_a(scenario):
+        filters.append(scenario.hold_messages(GroupOffer, receiver="b"))
+        scenario.run_for(2.0)
+
+    with monkeypatch.context() as old_release:
+        old_release.setattr(Scenario, "wait_until_idle", start_only_a)
+        old_release.setattr(TrackedCopy, "compute_checksum", lambda copy: compute_checksum(copy) and 7)
+        scenario = create_scenario(a="", b="")
+    records = [get_record(scenario, name, "base") for name in "ab"]
+    assert [(each.stage, each.checksum) for each in records] == [(Stage.STARTED, 7), (Stage.INITIAL, None)]
+
+    for name in "ab":
+        scenario.restart_node(name)
+    scenario.release_messages(*filters, drop=True)
+
+    scenario.wait_until(lambda: scenario.nodes["b"].get_status().groups == {"base": ""})
+    scenario.wait_until_idle()
+    assert (
+        scenario.wait_for_status(scenario.submit_transaction("b", SqlAction(UPDATE_ENTRY)))
+        is Status.COMMITTED
+    )
+    assert scenario.select_rows("a", "SELECT value FROM entry") == [(5,)]

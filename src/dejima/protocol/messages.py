@@ -424,20 +424,28 @@ class ReleaseReply(_Message, tag=37):
     evicted: tuple[str, ...]
 
 
+class SummaryRequest(Struct, array_like=True):
+    group: str
+    fingerprint: int
+    is_proposed: bool
+    """Summarize the view that a pending change proposes."""
+    table: str
+    ranges: KeyRanges
+
+
 class VerifyRequest(_Message, tag=34):
-    """A step of a verification: connect, open a snapshot at `timestamp`, summarize `ranges`, or end."""
+    """A step of a verification: connect, open a snapshot at `timestamp`, summarize `tables`, or end."""
 
     group: str
+    """One that the sender and the receiver share."""
     session: int
     sequence: int
     """Counts from 1. Repeating an earlier number, or 0, keeps the session open."""
     timestamp: int = 0
-    fingerprint: int = 0
-    table: str = ""
-    ranges: KeyRanges | None = None
+    tables: list[SummaryRequest] = []
     is_last: bool = False
-    is_proposed: bool = False
-    """Summarize the view that a pending change proposes."""
+    is_background: bool = False
+    """Nobody waits for the result."""
 
 
 class VerifyState(IntEnum):
@@ -446,8 +454,6 @@ class VerifyState(IntEnum):
     LATE = 2
     """The snapshot could not be opened at the requested timestamp."""
     FAILED = 3
-    MISMATCHED = 4
-    """The fingerprints of the group differ."""
 
 
 class VerifyReply(_Message, tag=35):
@@ -456,7 +462,8 @@ class VerifyReply(_Message, tag=35):
     sequence: int
     state: VerifyState = VerifyState.RUNNING
     clock: int = 0
-    summary: RangeSummary | None = None
+    summaries: list[RangeSummary | None] = []
+    """For each of the request's `tables`. None if the fingerprints of its group differ."""
 
 
 Message = (

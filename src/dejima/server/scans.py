@@ -1,6 +1,7 @@
 """Runs the scans of reconfigurations in one child process, which lives only as long as they do."""
 
 import asyncio
+from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from functools import partial
@@ -16,8 +17,11 @@ from dejima.engine.copies.scans import (
     Result,
     Scan,
     ScanError,
+    ScanPriority,
     Snapshot,
 )
+from dejima.engine.engine import Engine
+from dejima.engine.interface import Database
 from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.runtime.jobs import JobRunner
 from dejima.server.verification.scanner import Scanner
@@ -27,6 +31,8 @@ from dejima.sql.catalog import Catalog
 def _run_on_snapshot(
     database_url: str,
     views: ViewQueries,
+    unique_views: set[tuple[str, str]],
+    priority: ScanPriority,
     datalog_shares: list[Share],
     catalog: Catalog,
     job: Callable[[Snapshot], Iterator[Result]],
@@ -38,8 +44,26 @@ def _run_on_snapshot(
 
         rules = DatalogShare(share, views[share.group, share.table][1], catalog)
         constraints[share.group, share.table] = rules.render_constraints(catalog.tables.keys())
-    with closing(ReadSnapshot(database_url, views, constraints=constraints)) as snapshot:
+    with closing(
+        ReadSnapshot(database_url, views, constraints=constraints, unique_views=unique_views)
+    ) as snapshot:
+        snapshot.priority = priority
         yield from job(snapshot)
+
+
+class _FirstStartSnapshot(ReadSnapshot):
+    """Like the scans of `database` itself, it raises `ConfigurationError` for an invalid row."""
+
+    def __init__(
+        self, url: str, views: ViewQueries, unique_views: set[tuple[str, str]], database: Database
+    ) -> None:
+        super().__init__(url, views, unique_views=unique_views)
+        self.priority, self._database = ScanPriority.HIGH, database
+
+    def describe_invalid_row(self, group: str, table: str) -> str:
+        if cause := super().describe_invalid_row(group, table):
+            deque(self._database.scan_shared_table(group, table), maxlen=0)
+        return cause
 
 
 if TYPE_CHECKING:
@@ -81,15 +105,31 @@ class ChildScanRunner:
 
     def start_scan(self, job: Callable[[Snapshot], Iterator[Result]], is_idle: bool = False) -> Scan[Result]:
         datalog_shares = [share for share in self._database.config.shares if share.datalog]
+        adapter, url = self._database.adapter, self._database.pin_url(self._database_url)
+        names = [(share.group, share.table) for share in self._database.config.shares]
+        views = {name: adapter.describe_shared_table(*name) for name in names}
+        unique_views = {
+            (view.group, view.table)
+            for view in cast(Engine, adapter).views.values()
+            if view.plan.has_unique_key
+        }
         if is_idle and self._database.position == 0 and self.job_runner is not None and not datalog_shares:
             scan = InlineScan[Result]()
-            run_job = partial(scan.run_job, job, self._database.adapter)
+
+            def run_job() -> None:
+                if get_dialect(url) == "sqlite":
+                    return scan.run_job(job, adapter)
+                with closing(_FirstStartSnapshot(url, views, unique_views, adapter)) as snapshot:
+                    scan.run_job(job, snapshot)
+
             self.job_runner.start_call(run_job, lambda _: self.schedule_poll())
             return scan
-        names = [(share.group, share.table) for share in self._database.config.shares]
-        views = {name: self.describe_shared_table(*name) for name in names}
-        url = self._database.pin_url(self._database_url)
-        return self._start_job(partial(_run_on_snapshot, url, views, datalog_shares, self.get_catalog(), job))
+        priority = ScanPriority.HIGH if is_idle else ScanPriority.NORMAL
+        return self._start_job(
+            partial(
+                _run_on_snapshot, url, views, unique_views, priority, datalog_shares, self.get_catalog(), job
+            )
+        )
 
     def get_catalog(self) -> Catalog:
         return self._database.adapter.get_catalog()

@@ -28,9 +28,9 @@ class ProgressLog:
         self._exit_event.set()
         self._thread.join()
 
-    def count_item(self) -> None:
+    def count_item(self, count: int = 1) -> None:
         with self._count_lock:
-            self._finished_count += 1
+            self._finished_count += count
 
     def _print_lines(self) -> None:
         start_time = time.monotonic()

@@ -8,6 +8,7 @@ from pathlib import Path
 from textwrap import shorten
 
 from dejima.protocol.interface import PeerStatus
+from dejima.protocol.membership.progress import SCANNING
 from dejima.tools.alliance_cache import load_cached_alliance
 from dejima.tools.manifest import ClusterError, Manifest, NodeEntry, RunDirectory, read_manifest
 from dejima.tools.processes import get_running_pid
@@ -35,8 +36,8 @@ def wait_until_ready(
     """Wait for `names`, by default the nodes of this host. A peer is ready once its groups take writes.
 
     Raises `ClusterError` when a node exits, when the copies of a group differ, or at the timeout.
-    The timeout starts again while a peer is loading. A member on another host that reports no status counts
-    as loading during the first `remote_timeout_seconds`.
+    The timeout starts again while a peer is loading or scanning. A member on another host that scans, or
+    reports no status, counts during the first `remote_timeout_seconds`.
     """
     manifest, run_directory = read_manifest(directory), RunDirectory(directory)
     if names is None:
@@ -63,12 +64,11 @@ def wait_until_ready(
                 is_loading = any(
                     cpu_seconds[name] - previous.get(name, 0) > min_seconds for name in silent_peers
                 )
-                if is_loading or (
-                    sample_time < remote_deadline and _find_silent_neighbors(directory, waiting)
-                ):
+                is_loading |= any(SCANNING in reason for reason in waiting.values())
+                if is_loading or (sample_time < remote_deadline and _find_busy_neighbors(directory, waiting)):
                     deadline = time.monotonic() + timeout_seconds
                 elif sample_time > deadline:
-                    waiting |= _find_silent_neighbors(directory, waiting)
+                    waiting |= _find_busy_neighbors(directory, waiting)
                     reasons = "".join(f"\n  {name}: {reason}" for name, reason in waiting.items())
                     raise ClusterError(
                         f"not ready after {timeout_seconds:g} s; see {run_directory.path / 'logs'}{reasons}"
@@ -78,13 +78,13 @@ def wait_until_ready(
 
 
 def _describe_wait(reasons: dict[str, str], silent_peers: list[str]) -> str:
-    name = next(iter(reasons))
+    name = min(reasons, key=lambda name: SCANNING not in reasons[name])
     text = f"no status yet from {', '.join(silent_peers)}" if silent_peers else f"{name}: {reasons[name]}"
     return shorten(text, MAX_DETAIL_LENGTH)
 
 
-def _find_silent_neighbors(directory: Path, names: Iterable[str]) -> dict[str, str]:
-    """Describe each peer of another host that shares a group with one of `names` and reports no status."""
+def _find_busy_neighbors(directory: Path, names: Iterable[str]) -> dict[str, str]:
+    """Describe each peer of another host that shares a group with one of `names`, and is silent or scans."""
     from dejima.tools.status import fetch_statuses, get_cluster_endpoints
 
     manifest = read_manifest(directory)
@@ -95,11 +95,13 @@ def _find_silent_neighbors(directory: Path, names: Iterable[str]) -> dict[str, s
     }
     endpoints = get_cluster_endpoints(manifest)
     statuses = fetch_statuses({name: endpoints[name] for name in sorted(members & remote_peers)})
-    return {
-        name: f"{NO_STATUS} from host {manifest.peers[name].host}: {status}"
-        for name, status in statuses.items()
-        if isinstance(status, str)
-    }
+    reasons = {}
+    for name, status in statuses.items():
+        if isinstance(status, str):
+            reasons[name] = f"{NO_STATUS} from host {manifest.peers[name].host}: {status}"
+        elif progress := next((each for each in status.changes.values() if each.startswith(SCANNING)), ""):
+            reasons[name] = f"on host {manifest.peers[name].host}: {progress}"
+    return reasons
 
 
 def check_running(run_directory: RunDirectory, names: Iterable[str]) -> dict[str, int | None]:

@@ -13,7 +13,11 @@ import msgspec
 from dejima.config.model import Group
 from dejima.engine.copies.comparison import TableReport
 from dejima.protocol.interface import PeerStatus
-from dejima.server.verification.responder import MAX_SESSION_COUNT, SILENCE_TIMEOUT_SECONDS
+from dejima.server.verification.responder import (
+    MAX_BATCH_GROUP_COUNT,
+    MAX_SESSION_COUNT,
+    SILENCE_TIMEOUT_SECONDS,
+)
 from dejima.tools.alliance_cache import load_cached_alliance
 from dejima.tools.credentials import is_deployment
 from dejima.tools.endpoints import find_endpoints
@@ -71,15 +75,17 @@ def verify_alliance(directory: Path, peers: set[str] | None = None) -> Report:
 
 
 def _verify_groups(
-    endpoints: Endpoints, on_verified: Callable[[], None], peer: str, groups: list[str]
+    endpoints: Endpoints, on_verified: Callable[[int], None], peer: str, groups: list[str]
 ) -> list[TableReport]:
-    def verify_group(group: str) -> Report:
-        report = verify_peer(endpoints, peer, [group])
-        on_verified()
+    def verify_batch(start: int) -> Report:
+        batch = groups[start : start + MAX_BATCH_GROUP_COUNT]
+        report = verify_peer(endpoints, peer, batch)
+        on_verified(len(batch))
         return report
 
     with ThreadPoolExecutor(MAX_SESSION_COUNT) as pool:
-        return [table for report in pool.map(verify_group, groups) for table in report.tables]
+        reports = pool.map(verify_batch, range(0, len(groups), MAX_BATCH_GROUP_COUNT))
+        return [table for report in reports for table in report.tables]
 
 
 def verify_peer(endpoints: Endpoints, peer: str, groups: list[str]) -> Report:

@@ -82,11 +82,23 @@ def execute_trial_run(session: Session, script: str) -> None:
 
 
 @contextmanager
-def open_scan_transaction(url: str, script: str = "") -> Iterator[Callable[[str], Iterator[Row]]]:
-    """Yield a function that runs queries on a new connection. The first one fixes the snapshot.
+def open_scan_connection(url: str, script: str = "") -> Iterator[Connection]:
+    """Yield a new connection with an open transaction, whose first query fixes the snapshot.
 
-    They see the effect of `script`, which is never committed.
+    Queries see the effect of `script`, which is never committed.
     """
+    with closing(Connection(url, LOCK_HOLDER_SETTINGS if script else None)) as connection:
+        with connection.open_session() as session:
+            session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET cursor_tuple_fraction = 1")
+            if script:
+                execute_trial_run(session, script)
+            else:
+                session.execute("SET TRANSACTION READ ONLY")
+        yield connection
+
+
+def build_row_streamer(connection: Connection) -> Callable[[str], Iterator[Row]]:
+    """Return a function that yields the rows of a query in the open transaction, in bounded memory."""
     cursor_numbers = count()
 
     def stream_rows(sql: str) -> Iterator[Row]:
@@ -96,11 +108,11 @@ def open_scan_transaction(url: str, script: str = "") -> Iterator[Callable[[str]
         while rows := connection.execute_command(fetch_command)[0]:
             yield from rows
 
-    with closing(Connection(url, LOCK_HOLDER_SETTINGS if script else None)) as connection:
-        with connection.open_session() as session:
-            session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SET cursor_tuple_fraction = 1")
-            if script:
-                execute_trial_run(session, script)
-            else:
-                session.execute("SET TRANSACTION READ ONLY")
-        yield stream_rows
+    return stream_rows
+
+
+@contextmanager
+def open_scan_transaction(url: str, script: str = "") -> Iterator[Callable[[str], Iterator[Row]]]:
+    """Yield `build_row_streamer` of `open_scan_connection`."""
+    with open_scan_connection(url, script) as connection:
+        yield build_row_streamer(connection)

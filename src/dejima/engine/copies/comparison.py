@@ -7,13 +7,13 @@ from msgspec import Struct
 
 from dejima.config.model import SharedTable
 from dejima.engine.copies.range_digests import (
-    KEY_HASH_COUNT,
     SUBRANGE_COUNT,
     KeyRanges,
     RangeSummary,
     list_different_residues,
     summarize_rows,
 )
+from dejima.engine.copies.row_hashes import KEY_HASH_COUNT
 from dejima.model.changes import Row
 from dejima.rules.rows import build_getter
 

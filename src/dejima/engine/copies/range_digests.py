@@ -2,18 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from hashlib import blake2b
 from itertools import chain, islice
 from zlib import crc32
 
-from msgspec import Struct, msgpack
+from msgspec import Struct
 
 from dejima.config.model import SharedTable
+from dejima.engine.copies.row_hashes import build_key_hasher, build_row_hasher
 from dejima.model.changes import Row
 from dejima.rules.rows import build_getter
 
 SUBRANGE_COUNT = 1024
-KEY_HASH_COUNT = 2**32
 MAX_SAMPLE_ROW_COUNT = 2000
 MAX_SAMPLE_VALUE_LENGTH = 60
 
@@ -23,6 +22,9 @@ class KeyRanges(Struct, frozen=True, array_like=True):
 
     modulus: int = 1
     residues: frozenset[int] = frozenset([0])
+
+    def is_complete(self) -> bool:
+        return len(self.residues) == self.modulus
 
 
 class RangeSummary(Struct, array_like=True):
@@ -34,18 +36,14 @@ class RangeSummary(Struct, array_like=True):
 
 
 def summarize_rows(rows: Iterable[Row], table: SharedTable, ranges: KeyRanges) -> RangeSummary:
-    get_key, encode = build_getter(list(table.columns), table.key), msgpack.Encoder().encode
-    # Copying a hash object costs less than parsing the arguments of its constructor.
-    create_hash, read_integer = blake2b(digest_size=8).copy, int.from_bytes
+    hash_key, hash_row = build_key_hasher(table), build_row_hasher(table)
     modulus = ranges.modulus * SUBRANGE_COUNT
     rows = _select_rows(rows, table, ranges)
     sample_rows = list(islice(rows, MAX_SAMPLE_ROW_COUNT if ranges.modulus > 1 else 0))
     sums: dict[int, int] = defaultdict(int)
     row_count = 0
     for row in chain(sample_rows, rows):
-        row_hash = create_hash()
-        row_hash.update(encode(row))
-        sums[crc32(encode(get_key(row))) % modulus] += read_integer(row_hash.digest())
+        sums[hash_key(row) % modulus] += hash_row(row)
         row_count += 1
     digests = {residue: total % 2**64 for residue, total in sums.items()}
     return RangeSummary(row_count, digests, [tuple(map(_format_value, row)) for row in sample_rows])
@@ -56,10 +54,10 @@ def select_keys(rows: Iterable[Row], table: SharedTable, ranges: KeyRanges) -> I
 
 
 def _select_rows(rows: Iterable[Row], table: SharedTable, ranges: KeyRanges) -> Iterator[Row]:
-    if ranges == KeyRanges():
+    if ranges.is_complete():
         return iter(rows)
-    get_key, encode = build_getter(list(table.columns), table.key), msgpack.Encoder().encode
-    return (row for row in rows if crc32(encode(get_key(row))) % ranges.modulus in ranges.residues)
+    hash_key = build_key_hasher(table)
+    return (row for row in rows if hash_key(row) % ranges.modulus in ranges.residues)
 
 
 def list_different_residues(first: dict[int, int], *others: dict[int, int]) -> list[int]:

@@ -1,12 +1,15 @@
 """Read transactions on a member's database, for a process that does not compile its rules."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing
 
 from msgspec import msgpack
 
 from dejima.backends.connect import get_dialect, get_sqlite_path
 from dejima.config.model import SharedTable
+from dejima.engine.copies.range_digests import KeyRanges, RangeSummary, summarize_rows
+from dejima.engine.copies.row_hashes import InvalidRow
+from dejima.engine.copies.scans import ScanPriority, TableSummary, ViewScan
 from dejima.model.changes import Row
 from dejima.model.values import InvalidValueError, RowCanonicalizer
 from dejima.sql.text import quote_names
@@ -36,19 +39,30 @@ class ReadSnapshot:
         views: ViewQueries,
         script: str = "",
         constraints: ConstraintQueries | None = None,
+        unique_views: Collection[tuple[str, str]] = (),
     ) -> None:
-        """Queries also see the effect of the migration `script`, which is never committed."""
+        """Queries also see the effect of the migration `script`, which is never committed.
+
+        An index rules out duplicate keys in `unique_views`.
+        """
+        self.priority = ScanPriority.NORMAL
+        self._unique_views = unique_views
         self._views, self._dialect = views, get_dialect(database_url)
         self._constraints = constraints or {}
         self._value_errors: dict[str, str] = {}
         """By query, the cause of a row without a canonical form."""
+        self._valid_queries: set[str] = set()
+        """The queries in which the server has found only canonical values, and no NULL key."""
+        self._digest_queries = None
         self.stream_rows: Callable[[str], Iterable[Row]]
         with ExitStack() as resources:
             if (path := get_sqlite_path(database_url)) is None:
                 from dejima.backends.postgresql.catalog.queries import OWN_SCHEMA
-                from dejima.backends.postgresql.scans import open_scan_transaction
+                from dejima.backends.postgresql.digests import DigestQueries
+                from dejima.backends.postgresql.scans import build_row_streamer, open_scan_connection
 
-                self.stream_rows = resources.enter_context(open_scan_transaction(database_url, script))
+                session = resources.enter_context(open_scan_connection(database_url, script))
+                self.stream_rows, self._digest_queries = build_row_streamer(session), DigestQueries(session)
                 self._table_prefix = f"{OWN_SCHEMA}."
             else:
                 import apsw
@@ -81,6 +95,29 @@ class ReadSnapshot:
     def scan_shared_table(self, group: str, table: str) -> Iterator[Row]:
         return self.read_rows(*self._views[group, table])
 
+    def scan_key_ranges(self, group: str, table: str, ranges: KeyRanges) -> Iterator[Row]:
+        return self._read_ranges(ViewScan(*self._views[group, table], ranges))
+
+    def _read_ranges(self, scan: ViewScan) -> Iterator[Row]:
+        sql = self._digest_queries.restrict_query(*scan) if self._digest_queries else scan.sql
+        return self.read_rows(sql, scan.table)
+
+    def summarize_views(self, scans: Sequence[ViewScan]) -> Iterator[tuple[int, RangeSummary]]:
+        """Yield the index and the summary of each of `scans`, in any order."""
+        remaining = dict(enumerate(scans))
+        if self._digest_queries:
+            whole_views = {index: scan for index, scan in remaining.items() if scan.ranges == KeyRanges()}
+            for index, summary in self._digest_queries.summarize_views(whole_views, self.priority):
+                if summary is not None:
+                    self._valid_queries.add(remaining.pop(index).sql)
+                    yield index, summary
+        for index, scan in remaining.items():
+            yield index, summarize_rows(self._read_ranges(scan), scan.table, scan.ranges)
+
+    def summarize_shared_tables(self, names: Sequence[tuple[str, str]]) -> Iterator[TableSummary]:
+        for index, summary in self.summarize_views([ViewScan(*self._views[name]) for name in names]):
+            yield TableSummary(*names[index], summary, self.describe_invalid_row(*names[index]))
+
     def read_rows(self, sql: str, table: SharedTable) -> Iterator[Row]:
         """A row without a canonical form stays as it is, so that it is reported as a difference."""
         canonicalize_row = RowCanonicalizer(table.columns, self._dialect).canonicalize_row
@@ -89,16 +126,18 @@ class ReadSnapshot:
                 yield canonicalize_row(row)
             except InvalidValueError as error:
                 self._value_errors[sql] = str(error)
-                yield row
+                yield InvalidRow(row)
 
     def describe_invalid_row(self, group: str, table: str) -> str:
+        """After a scan of the table, return how a row violates its key, a type or a constraint, or ""."""
         sql, definition = self._views[group, table]
         if cause := self._value_errors.get(sql):
             return f"{group}.{table}: {cause}"
         key = quote_names(definition.key)
         conditions = ["count(*) > 1", *(f"{quote_names([name])} IS NULL" for name in definition.key)]
         query = f"SELECT {key} FROM ({sql}) AS s GROUP BY {key} HAVING {' OR '.join(conditions)} LIMIT 1"
-        for row in list(self.stream_rows(query)):
+        has_valid_keys = sql in self._valid_queries and (group, table) in self._unique_views
+        for row in [] if has_valid_keys else list(self.stream_rows(query)):
             if None in row:
                 return f"{group}.{table}: key column {definition.key[row.index(None)]} is NULL"
             return f"{group}.{table}: more than one row has the key {list(row)}"

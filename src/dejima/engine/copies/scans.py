@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from enum import IntEnum
 from itertools import islice
 from typing import Generic, NamedTuple, Protocol, TypeVar, runtime_checkable
 
@@ -28,18 +29,40 @@ class Snapshot(Protocol):
     def scan_shared_table(self, group: str, table: str) -> Iterator[Row]: ...
 
 
+class ScanPriority(IntEnum):
+    """How many of the database's cores a scan may use."""
+
+    LOW = 0
+    """One, because nobody waits for the result."""
+    NORMAL = 1
+    """As many as any other query."""
+    HIGH = 2
+    """All, because the member has no writes to delay."""
+
+
+class ViewScan(NamedTuple):
+    sql: str
+    table: SharedTable
+    ranges: KeyRanges = KeyRanges()
+
+
+class TableSummary(NamedTuple):
+    group: str
+    table: str
+    summary: RangeSummary
+    invalid_row_cause: str = ""
+    """How a row violates the key, a column type or a constraint."""
+
+
 @runtime_checkable
-class SupportsRowChecks(Protocol):
-    """A snapshot whose scans yield invalid rows instead of raising an error."""
+class SupportsBulkScans(Protocol):
+    """A snapshot that leaves as much of a scan as possible to its database, and reports invalid rows."""
 
-    def describe_invalid_row(self, group: str, table: str) -> str:
-        """After a scan of the table, return how a row violates its key or a column type, or ""."""
+    def summarize_shared_tables(self, names: Sequence[tuple[str, str]]) -> Iterator[TableSummary]:
+        """Yield the summary of each (group, table), in any order."""
 
-
-class GroupSummary(NamedTuple):
-    position: int
-    tables: dict[str, RangeSummary]
-    invalid_row_cause: str
+    def scan_key_ranges(self, group: str, table: str, ranges: KeyRanges) -> Iterator[Row]:
+        """Yield the rows in `ranges`, and possibly others."""
 
 
 class Scan(Protocol[Result]):
@@ -98,7 +121,8 @@ class InlineScan(Generic[Result]):
         self._results: deque[Result] = deque()
 
     def run_job(self, job: Callable[[Snapshot], Iterator[Result]], database: Snapshot) -> None:
-        self._results = deque(job(database))
+        for result in job(database):  # The peer takes results while the job waits for its database.
+            self._results.append(result)
 
     def take_result(self) -> Result | None:
         return self._results.popleft() if self._results else None
@@ -107,14 +131,18 @@ class InlineScan(Generic[Result]):
         self._results.clear()
 
 
-def summarize_group(group: str, tables: dict[str, SharedTable], snapshot: Snapshot) -> Iterator[GroupSummary]:
+def summarize_groups(
+    groups: dict[str, dict[str, SharedTable]], snapshot: Snapshot
+) -> Iterator[tuple[int, TableSummary]]:
+    """Yield the position of `snapshot` with the summary of each table of `groups`."""
     position = snapshot.get_applied_position()
-    scan = snapshot.scan_shared_table
-    summaries = {name: summarize_rows(scan(group, name), tables[name], KeyRanges()) for name in tables}
-    causes = []
-    if isinstance(snapshot, SupportsRowChecks):
-        causes = [snapshot.describe_invalid_row(group, name) for name in tables]
-    yield GroupSummary(position, summaries, next(filter(None, causes), ""))
+    names = [(group, name) for group, tables in groups.items() for name in tables]
+    if isinstance(snapshot, SupportsBulkScans):
+        yield from ((position, summary) for summary in snapshot.summarize_shared_tables(names))
+        return
+    for group, name in names:
+        summary = summarize_rows(snapshot.scan_shared_table(group, name), groups[group][name], KeyRanges())
+        yield position, TableSummary(group, name, summary)
 
 
 def list_keys(
@@ -122,7 +150,11 @@ def list_keys(
 ) -> Iterator[list[TableKey]]:
     """Yield the keys in each table's `ranges` in batches, and then an empty batch."""
     for name, table_ranges in ranges.items():
-        keys = select_keys(snapshot.scan_shared_table(group, name), tables[name], table_ranges)
+        if isinstance(snapshot, SupportsBulkScans):
+            rows = snapshot.scan_key_ranges(group, name, table_ranges)
+        else:
+            rows = snapshot.scan_shared_table(group, name)
+        keys = select_keys(rows, tables[name], table_ranges)
         while batch := [(name, key) for key in islice(keys, KEY_BATCH_SIZE)]:
             yield batch
     yield []

@@ -11,9 +11,8 @@ from dejima.backends.sqlite.migration_check import find_volatile_function
 from dejima.backends.sqlite.migration_recording import record_migration
 from dejima.config.model import Alliance, PeerConfig, SharedTable
 from dejima.engine.copies.comparison import compare_scans
-from dejima.engine.copies.range_digests import KeyRanges, summarize_rows
 from dejima.engine.copies.read_snapshots import ReadSnapshot
-from dejima.engine.copies.scans import MigrationVerdict, MigrationView
+from dejima.engine.copies.scans import MigrationVerdict, MigrationView, ViewScan
 from dejima.engine.migrations.events import list_events
 from dejima.engine.migrations.unlogged_tables import build_unlogged_marker
 from dejima.errors import ConfigurationError, DejimaError
@@ -146,10 +145,9 @@ class _Check:
         self, script: str, views: list[MigrationView], queries: list[str]
     ) -> list[dict[int, int]]:
         with closing(ReadSnapshot(self._database_url, {}, script if views else "")) as snapshot:
-            return [
-                summarize_rows(snapshot.read_rows(sql, view.definition), view.definition, KeyRanges()).digests
-                for view, sql in zip(views, queries, strict=True)
-            ]
+            scans = [ViewScan(sql, view.definition) for view, sql in zip(views, queries, strict=True)]
+            summaries = dict(snapshot.summarize_views(scans))
+        return [summaries[index].digests for index in range(len(views))]
 
     def _read_rows(self, script: str, sql: str, table: SharedTable) -> Iterator[Row]:
         with closing(ReadSnapshot(self._database_url, {}, script)) as snapshot:

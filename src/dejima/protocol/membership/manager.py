@@ -34,7 +34,7 @@ from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.switch import Switches
 from dejima.protocol.membership.tracking import TrackedCopy, Tracker
 from dejima.protocol.membership.withdrawal import Withdrawals
-from dejima.protocol.messages import CopyRequest, Stage, SwitchRequest, VerifyRequest
+from dejima.protocol.messages import CopyRequest, Stage, SummaryRequest, SwitchRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, Installed, Record, decode_configuration
 from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
@@ -339,7 +339,7 @@ class Reconfiguration:
             self._negotiator.finish_proposal(name)
             groups.notify_listeners()
 
-    def find_view(self, sender: str, request: CopyRequest | VerifyRequest) -> str | None:
+    def find_view(self, sender: str, request: CopyRequest | SummaryRequest) -> str | None:
         """Return the name under which the database has the requested views, if `sender` may see them."""
         if request.is_proposed:
             proposal = self.proposals.get(request.group)

@@ -1,11 +1,17 @@
 """Describes a proposal to the operator."""
 
-from dejima.protocol.membership.copy_receiver import CopyReceiver
-from dejima.protocol.membership.proposal import Proposal
+from typing import TYPE_CHECKING
+
 from dejima.protocol.messages import Stage
 
+if TYPE_CHECKING:  # The command line imports this module.
+    from dejima.protocol.membership.copy_receiver import CopyReceiver
+    from dejima.protocol.membership.proposal import Proposal
 
-def describe_progress(proposal: Proposal, receiver: CopyReceiver | None) -> str:
+SCANNING = "scanning the shared tables"
+
+
+def describe_progress(proposal: "Proposal", receiver: "CopyReceiver | None") -> str:
     missing = proposal.list_missing_consents()
     if proposal.is_omitted:
         return (
@@ -15,8 +21,10 @@ def describe_progress(proposal: Proposal, receiver: CopyReceiver | None) -> str:
     if proposal.is_refused():
         return _describe_refusal(proposal, receiver)
     if proposal.copy is not None and proposal.copy.digests is None:
-        error = proposal.copy.scan_error
-        return f"scanning the shared tables again after {error}" if error else "scanning the shared tables"
+        if error := proposal.copy.scan_error:
+            return f"repeating the scan of the shared tables after {error}"
+        scan = proposal.copy.scan
+        return f"{SCANNING}: {scan.finished_table_count} of {scan.table_count} done" if scan else SCANNING
     if proposal.offer.stage is Stage.INITIAL:
         hub = proposal.parties[0]
         return f"waiting to compare shared tables with {', '.join(missing) if hub == proposal.peer else hub}"
@@ -29,7 +37,7 @@ def describe_progress(proposal: Proposal, receiver: CopyReceiver | None) -> str:
     return "switching"
 
 
-def _describe_refusal(proposal: Proposal, receiver: CopyReceiver | None) -> str:
+def _describe_refusal(proposal: "Proposal", receiver: "CopyReceiver | None") -> str:
     offer = proposal.offer
     if others := [party for party, each in proposal.offers.items() if each.has_invalid_rows]:
         summary = (

@@ -11,8 +11,8 @@ from itertools import filterfalse
 
 from dejima.config.model import SharedTable
 from dejima.engine.chunks.encoding import expand_changes
-from dejima.engine.copies.range_digests import KeyRanges, RangeSummary, summarize_rows
-from dejima.engine.copies.scans import GroupSummary, Scan, ScanError, ScanRunner, TableKey, summarize_group
+from dejima.engine.copies.range_digests import KeyRanges, summarize_rows
+from dejima.engine.copies.scans import Scan, ScanError, ScanRunner, TableKey, TableSummary, summarize_groups
 from dejima.engine.interface import Accepted, Refused, Step, StepResult, Trial
 from dejima.model.changes import Row, RowChange, is_key_update_marker
 from dejima.model.transactions import Refusal
@@ -66,7 +66,9 @@ class TrackedCopy:
         """How a row that the scan found violates the key or a column type."""
         self.reserve_tick: int | None = None
         """Since when writes to the view are refused, because a copy is about to fill it."""
-        self.scan: Scan[GroupSummary] | None = None
+        self.scan: SharedScan | None = None
+        self.summaries: dict[str, TableSummary] = {}
+        """Of the tables that `scan` has finished."""
         self.scan_tick = 0
         self.scan_error = ""
         self._scan_position = 0
@@ -95,17 +97,51 @@ class TrackedCopy:
                     if total := (digests.pop(residue, 0) + sign * digest) % 2**64:
                         digests[residue] = total
 
-    def finish_scan(self, position: int, summaries: dict[str, RangeSummary], invalid_row_cause: str) -> None:
+    def add_summary(self, position: int, summary: TableSummary) -> None:
+        self.summaries[summary.table] = summary
+        if len(self.summaries) < len(self.tables):
+            return
+        summaries = [self.summaries[table] for table in self.tables]
         changes = [change for later, changes in self._unscanned if later > position for change in changes]
         self.discard_digests()
-        self.digests = {table: summary.digests for table, summary in summaries.items()}
-        self._scan_position, self.invalid_row_cause = position, invalid_row_cause
+        self.digests = {each.table: each.summary.digests for each in summaries}
+        self._scan_position, self.scan_error = position, ""
+        self.invalid_row_cause = next(filter(None, (each.invalid_row_cause for each in summaries)), "")
         self._update_digests(changes)
 
     def discard_digests(self) -> None:
         if self.scan is not None:
-            self.scan.close()
+            self.scan.remove_copy(self)
         self.digests, self.scan, self._unscanned, self.invalid_row_cause = None, None, [], ""
+        self.summaries = {}
+
+
+class SharedScan:
+    """One scan for several copies, so that the database can read a base table once for all its views."""
+
+    def __init__(self, scans: ScanRunner, copies: list[TrackedCopy], is_idle: bool) -> None:
+        self._copies = {copy.view: copy for copy in copies}
+        job = partial(summarize_groups, {copy.view: copy.tables for copy in copies})
+        self._scan: Scan[tuple[int, TableSummary]] = scans.start_scan(job, is_idle=is_idle)
+        self.finished_table_count, self.table_count = 0, sum(len(copy.tables) for copy in copies)
+        for copy in copies:
+            copy.scan = self
+
+    def remove_copy(self, copy: TrackedCopy) -> None:
+        del self._copies[copy.view]
+        if not self._copies:
+            self._scan.close()
+
+    def take_results(self, tick: int) -> None:
+        try:
+            while self._copies and (result := self._scan.take_result()) is not None:
+                self.finished_table_count += 1
+                if (copy := self._copies.get(result[1].group)) is not None:
+                    copy.add_summary(*result)
+        except ScanError as error:
+            for copy in list(self._copies.values()):
+                copy.discard_digests()
+                copy.scan_error, copy.scan_tick = str(error), tick + _RESCAN_TICKS
 
 
 class Tracker:
@@ -139,18 +175,17 @@ class Tracker:
             self._copies.pop(view).discard_digests()
 
     def advance_scans(self) -> None:
-        for copy in self._copies.values():
-            if copy.digests is not None or self._clock.tick < copy.scan_tick:
-                continue
-            copy.scan = copy.scan or self.scans.start_scan(
-                partial(summarize_group, copy.view, copy.tables), is_idle=self._is_idle()
-            )
-            try:
-                if (result := copy.scan.take_result()) is not None:
-                    copy.finish_scan(*result)
-            except ScanError as error:
-                copy.discard_digests()
-                copy.scan_error, copy.scan_tick = str(error), self._clock.tick + _RESCAN_TICKS
+        """After a failure each copy is scanned alone, so that one view cannot stop the other groups."""
+        copies = [copy for copy in self._copies.values() if copy.digests is None]
+        due = [copy for copy in copies if copy.scan is None and self._clock.tick >= copy.scan_tick]
+        batches = [
+            [copy for copy in due if not copy.scan_error],
+            *([copy] for copy in due if copy.scan_error),
+        ]
+        for batch in filter(None, batches):
+            SharedScan(self.scans, batch, self._is_idle())
+        for scan in dict.fromkeys(copy.scan for copy in copies if copy.scan):
+            scan.take_results(self._clock.tick)
 
     def _is_idle(self) -> bool:
         return all(self._groups.records[name].stage is Stage.INITIAL for name in self._groups.states)

@@ -4,16 +4,20 @@ import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import closing, suppress
+from time import monotonic
 
 from dejima.config.launch import PeerLaunch
-from dejima.engine.copies.scans import ScanError
+from dejima.engine.copies.range_digests import RangeSummary
+from dejima.engine.copies.scans import ScanError, ScanPriority, ViewScan
 from dejima.engine.reconfigurable_database import ManagedDatabase
-from dejima.protocol.messages import VerifyReply, VerifyRequest, VerifyState
+from dejima.protocol.messages import SummaryRequest, VerifyReply, VerifyRequest, VerifyState
 from dejima.protocol.sequencer.barrier import SnapshotBarrier
 from dejima.server.verification.scanner import Scanner
 
 MAX_SESSION_COUNT = 4
 """A peer serves this many verifications at a time, each with a scanner process, and initiates as many."""
+MAX_BATCH_GROUP_COUNT = 64
+"""One verification covers at most this many groups."""
 SILENCE_TIMEOUT_SECONDS = 10.0
 """Either side abandons a verification after this long without a message from the other."""
 MAX_HOLD_SECONDS = 0.25
@@ -30,7 +34,7 @@ class Responder:
         launch: PeerLaunch,
         database: ManagedDatabase,
         barrier: SnapshotBarrier,
-        find_view: Callable[[str, VerifyRequest], str | None],
+        find_view: Callable[[str, SummaryRequest], str | None],
         schedule_poll: Callable[[], None],
         barrier_lock: asyncio.Lock,
     ) -> None:
@@ -49,11 +53,20 @@ class Responder:
         self._task: asyncio.Task[None] | None = None
         self.barrier_event: asyncio.Event | None = None
         """While this is not None, set it once the barrier is reached."""
+        self._start_position = 0
+        self._is_background = False
+        self._background_time = 0.0
+        """When the pause after the last background scan ends."""
 
-    def handle_request(self, sender: str, request: VerifyRequest) -> None:
+    def delays_background_sessions(self) -> bool:
+        """A member runs one background scan at a time, and then pauses as long, so its vacuum catches up."""
+        return (self.session is not None and self._is_background) or monotonic() < self._background_time
+
+    def handle_request(self, sender: str, request: VerifyRequest, *, may_start: bool) -> None:
         reply = VerifyReply(request.group, request.session, request.sequence)
-        if self.session is None and request.sequence == 1:
+        if self.session is None and request.sequence == 1 and may_start:
             self.session, self._reply = (sender, request.session), VerifyReply("", 0, 0)
+            self._start_position, self._is_background = self._database.position, request.is_background
         if self.session != (sender, request.session):
             reply.state = VerifyState.RUNNING if request.sequence == 1 else VerifyState.FAILED
         elif request.sequence > self._reply.sequence:
@@ -94,19 +107,39 @@ class Responder:
             async with self._barrier_lock:
                 if not await self._open_snapshot(scanner, request.timestamp):
                     return VerifyState.LATE
-        elif request.ranges is None:
+        elif not request.tables:
             # The members are acquired one by one, so the first reply does not wait for the scanner to start.
             if request.sequence > 1:
                 await scanner.connect_database(self._database.pin_url(self._launch.database_url))
-        elif (view := self._find_view(sender, request)) is None:
-            return VerifyState.MISMATCHED
         else:
-            try:
-                sql, table = self._database.adapter.describe_shared_table(view, request.table)
-            except KeyError:  # A migration has removed the views.
-                return VerifyState.MISMATCHED
-            reply.summary = await scanner.summarize_view(sql, table, request.ranges)
+            reply.summaries = await self._summarize_tables(scanner, sender, request)
         return VerifyState.DONE
+
+    async def _summarize_tables(
+        self, scanner: Scanner, sender: str, request: VerifyRequest
+    ) -> list[RangeSummary | None]:
+        scans = [self._find_scan(sender, table) for table in request.tables]
+        if request.is_background:
+            priority = ScanPriority.LOW
+        else:
+            priority = (
+                ScanPriority.HIGH if self._database.position == self._start_position else ScanPriority.NORMAL
+            )
+        start_time = monotonic()
+        summaries = iter(await scanner.summarize_views(list(filter(None, scans)), priority))
+        if request.is_background:
+            self._background_time = 2 * monotonic() - start_time
+        return [next(summaries) if scan else None for scan in scans]
+
+    def _find_scan(self, sender: str, request: SummaryRequest) -> ViewScan | None:
+        if (view := self._find_view(sender, request)) is None:
+            return None
+        try:
+            return ViewScan(
+                *self._database.adapter.describe_shared_table(view, request.table), request.ranges
+            )
+        except KeyError:  # A migration has removed the views.
+            return None
 
     async def _open_snapshot(self, scanner: Scanner, timestamp: int) -> bool:
         """Return whether the scanner now sees exactly the shared commits below `timestamp`."""

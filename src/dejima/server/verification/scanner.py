@@ -12,10 +12,9 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
 from typing import Any
 
-from dejima.config.model import SharedTable
-from dejima.engine.copies.range_digests import KeyRanges, RangeSummary, summarize_rows
+from dejima.engine.copies.range_digests import RangeSummary
 from dejima.engine.copies.read_snapshots import ReadSnapshot
-from dejima.engine.copies.scans import ScanError
+from dejima.engine.copies.scans import ScanError, ScanPriority, ViewScan
 
 SCAN_NICENESS = 10
 
@@ -37,9 +36,9 @@ class Scanner:
     async def open_snapshot(self) -> None:
         await self._call_child("open_snapshot")
 
-    async def summarize_view(self, sql: str, table: SharedTable, ranges: KeyRanges) -> RangeSummary:
-        summary: RangeSummary = await self._call_child("summarize_view", sql, table, ranges)
-        return summary
+    async def summarize_views(self, scans: list[ViewScan], priority: ScanPriority) -> list[RangeSummary]:
+        summaries: list[RangeSummary] = await self._call_child("summarize_views", scans, priority)
+        return summaries
 
     async def disconnect_database(self) -> None:
         await self._call_child("disconnect_database")
@@ -80,8 +79,10 @@ class _Calls:
     def open_snapshot(self) -> None:
         self._snapshot.get_applied_position()
 
-    def summarize_view(self, sql: str, table: SharedTable, ranges: KeyRanges) -> RangeSummary:
-        return summarize_rows(self._snapshot.read_rows(sql, table), table, ranges)
+    def summarize_views(self, scans: list[ViewScan], priority: ScanPriority) -> list[RangeSummary]:
+        self._snapshot.priority = priority
+        summaries = dict(self._snapshot.summarize_views(scans))
+        return [summaries[index] for index in range(len(scans))]
 
     def disconnect_database(self) -> None:
         self._resources.close()

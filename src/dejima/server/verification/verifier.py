@@ -11,7 +11,7 @@ from dejima.protocol.messages import VerifyRequest
 from dejima.protocol.peer import Peer
 from dejima.runtime.driver import Driver
 from dejima.server.verification.initiator import Verification
-from dejima.server.verification.responder import MAX_SESSION_COUNT, Responder
+from dejima.server.verification.responder import MAX_BATCH_GROUP_COUNT, MAX_SESSION_COUNT, Responder
 
 
 class Verifier:
@@ -28,20 +28,39 @@ class Verifier:
         ]
         self._verifications: dict[int, Verification] = {}
         self._semaphore = asyncio.Semaphore(MAX_SESSION_COUNT)
+        self._background_lock = asyncio.Lock()
         driver.poll_listeners.append(self._handle_poll)
 
-    async def verify_groups(self, groups: dict[str, Group], is_proposed: bool = False) -> list[TableReport]:
-        results = await asyncio.gather(*(self._verify_group(*item, is_proposed) for item in groups.items()))
-        return [report for reports in results for report in reports]
+    async def verify_groups(
+        self, groups: dict[str, Group], *, is_proposed: bool = False, is_background: bool = False
+    ) -> list[TableReport]:
+        """Groups share snapshots, so that one scan of a base table can serve all its views.
 
-    async def _verify_group(self, name: str, group: Group, is_proposed: bool) -> list[TableReport]:
-        async with self._semaphore:
-            verification = Verification(name, group, self._barrier, self._driver.schedule_poll, is_proposed)
-            self._verifications[verification.session] = verification
-            try:
-                return await verification.compare_tables()
-            finally:
-                del self._verifications[verification.session]
+        In the background each group has its own, because an old snapshot slows the updates of hot rows.
+        """
+        reports: dict[str, list[TableReport]] = {}
+
+        async def verify_batch(names: list[str]) -> None:
+            async with self._background_lock if is_background else self._semaphore:
+                verification = Verification(
+                    {name: groups[name] for name in names},
+                    self._barrier,
+                    self._driver.schedule_poll,
+                    is_proposed=is_proposed,
+                    is_background=is_background,
+                )
+                self._verifications[verification.session] = verification
+                try:
+                    reports.update(await verification.compare_tables())
+                finally:
+                    del self._verifications[verification.session]
+            await asyncio.gather(*(verify_batch([name]) for name in verification.list_coupled_failures()))
+
+        names, size = list(groups), 1 if is_background else MAX_BATCH_GROUP_COUNT
+        await asyncio.gather(
+            *(verify_batch(names[start : start + size]) for start in range(0, len(names), size))
+        )
+        return [report for name in names for report in reports[name]]
 
     def explain_refusals(self) -> None:
         """Start to locate the differences of refused changes. That takes scans, so call it only on demand."""
@@ -57,7 +76,11 @@ class Verifier:
     async def _locate_differences(self, proposal: Proposal) -> None:
         target = proposal.target
         has_copies = proposal.copy is not None
-        reports = await self.verify_groups({target.group: target.definition}, True) if has_copies else []
+        reports = (
+            await self.verify_groups({target.group: target.definition}, is_proposed=True)
+            if has_copies
+            else []
+        )
         proposal.differences = [
             line for report in reports for line in (*report.differences, report.error) if line
         ]
@@ -68,7 +91,11 @@ class Verifier:
         while barrier.inbox:
             sender, message = barrier.inbox.popleft()
             if isinstance(message, VerifyRequest):
-                self._select_responder((sender, message.session)).handle_request(sender, message)
+                is_delayed = any(each.delays_background_sessions() for each in self._responders)
+                responder = self._select_responder((sender, message.session))
+                responder.handle_request(
+                    sender, message, may_start=not (message.is_background and is_delayed)
+                )
             elif message.session in self._verifications:
                 self._verifications[message.session].handle_reply(sender, message)
         if self._barrier_lock.locked():
