@@ -1,3 +1,3 @@
 """Serializable data sharing between independent databases through updatable views."""
 
-__version__ = "0.2.0.dev1"
+__version__ = "0.2.0"

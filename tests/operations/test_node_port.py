@@ -129,9 +129,13 @@ def test_delegated_update_of_another_group_closes_only_its_connection(cluster):
         (encode_frame(b"dejima-node/99"), "unsupported wire protocol b'dejima-node/99'; this node supports"),
         (encode_greeting_frame() + b"\xff\xff\xff\xff", "exceeds max_frame_bytes"),
         (encode_stream([99]), "malformed frame"),
+        (
+            encode_stream([*msgpack.decode(msgpack.encode(messages.Ping())), 1]),
+            "unknown message type or field",
+        ),
         (encode_stream(generate_value(witness_messages.Recover, random.Random(1))), "c may not send Recover"),
     ],
-    ids=["version", "size", "type", "role"],
+    ids=["version", "size", "type", "field", "role"],
 )
 def test_invalid_frame_closes_only_its_connection(cluster, node, data, expected_cause):
     assert expected_cause in send_until_closed(cluster, node, data)

@@ -139,6 +139,9 @@ GREETING_FRAME = encode_greeting_frame()
     ("data", "expected_cause"),
     [
         (encode_frame(b"dejima-node/99"), "unsupported wire protocol b'dejima-node/99'"),
+        (encode_greeting_frame(min_level=8, max_level=9, level=9), "c has protocol_level=9, but release"),
+        (encode_greeting_frame(min_level=1, max_level=2, level=2), "supports levels 1 to 2; upgrade c"),
+        (GREETING_FRAME + encode_greeting_frame(b"", level=9), "c has protocol_level=9, but release"),
         (GREETING_FRAME + encode_frame(b"\xc1"), "malformed frame"),
         (GREETING_FRAME + b"\xff\xff\xff\xff", "exceeds max_frame_bytes"),
         (GREETING_FRAME + encode_frame(msgpack.encode(["forbidden"])), "forbidden message"),

@@ -226,9 +226,24 @@ def _load_groups(document: Section, peers: Collection[str], member_sets: MemberS
         for table_name, table in tables.items():
             _claim_sql_name(table, f"{name}_{table_name}", sql_name_owners)
         groups[name] = Group(
-            members, {table_name: _load_table(table) for table_name, table in tables.items()}
+            members,
+            {table_name: _load_table(table) for table_name, table in tables.items()},
+            {key: _get_writers(table, members) for key, table in tables.items() if "writers" in table.values},
         )
     return groups
+
+
+def _get_writers(table: Section, members: tuple[str, ...]) -> tuple[str, ...]:
+    writers = _get_distinct_names(table, "writers", None)
+    if not writers:
+        raise table.create_error(
+            "writers", "the list is empty", "name a member, or remove the key to allow all"
+        )
+    for name in writers:
+        if name not in members:
+            cause = f"{name!r} is not a member of the group"
+            raise table.create_error("writers", cause, suggest_name(name, members))
+    return tuple(sorted(writers))
 
 
 def _claim_sql_name(table: Section, sql_name: str, owners: dict[str, str]) -> None:
@@ -245,7 +260,7 @@ def _claim_sql_name(table: Section, sql_name: str, owners: dict[str, str]) -> No
 
 
 def _load_table(section: Section) -> SharedTable:
-    section.check_keys(("key", "columns"))
+    section.check_keys(("key", "columns", "writers"))
     type_names = section.get_value("columns", dict[str, str])
     columns = {}
     for name, type_name in type_names.items():

@@ -20,17 +20,19 @@ if TYPE_CHECKING:
     from dejima.config.model import Group
 
 MIN_PROTOCOL_LEVEL = 3
-MAX_PROTOCOL_LEVEL = 3
-DEFAULT_PROTOCOL_LEVEL = 3
+MAX_PROTOCOL_LEVEL = 4
+DEFAULT_PROTOCOL_LEVEL = 4
 """Of an alliance.toml without the key. It must not follow `MAX_PROTOCOL_LEVEL` in later releases, because
 a node that joins such an alliance later needs the level with which the others began."""
 
-KEY_LEVELS: dict[str, int] = {}
+KEY_LEVELS = {"writers": 4}
 
 
 def list_gated_keys(groups: Mapping[str, "Group"]) -> Iterator[tuple[str, str]]:
     """Yield the path of the TOML table and the name of each key in `KEY_LEVELS` that `groups` use."""
-    yield from ()
+    for name, group in groups.items():
+        for table in group.writers:
+            yield f"groups.{name}.tables.{table}", "writers"
 
 
 def check_gated_keys(file: str, groups: Mapping[str, "Group"], level: int) -> None:

@@ -49,6 +49,11 @@ class Group(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True)
 
     members: tuple[str, ...]
     tables: dict[str, SharedTable]
+    writers: dict[str, tuple[str, ...]] = {}
+    """By table, the only members that may change it, sorted. A table without an entry is open to all."""
+
+    def is_writer(self, member: str, table: str) -> bool:
+        return table not in self.writers or member in self.writers[table]
 
 
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):

@@ -21,6 +21,7 @@ from dejima.model.changes import (
     list_key_updates,
     merge_side_effects,
 )
+from dejima.protocol.attempts.writers import WriterCheck
 from dejima.protocol.messages import Delta, RoundGrant
 
 StepChanges = dict[int, list[RowChange]]
@@ -90,11 +91,14 @@ class Cascade:
         "pending_deltas",
         "side_effects",
         "size_error",
+        "writer_check",
     )
 
     def __init__(self) -> None:
         self.checksums: dict[str, int] = {}
         self.size_error: StepError | None = None
+        self.writer_check: WriterCheck | None = None
+        """Set by the first delta of a group with `writers`."""
         self.outputs: list[Output] = []
         self.key_digests: dict[int, tuple[str, bytes]] = {}
         """By step index, the origin and the digest of its idempotency key."""
@@ -143,6 +147,11 @@ class Cascade:
         for index in delta.amendable_steps:
             self.granted_rounds[index] = EARLY_ROUND
         return True
+
+    def update_writer_refusals(self) -> bool:
+        """Return whether `writer_check` refuses other steps than before."""
+        check = self.writer_check
+        return check is not None and check.update_refusals([output.groups for output in self.outputs])
 
     def add_grant(self, grant: RoundGrant) -> None:
         """The next `consume_deltas` expands packed changes, which cannot be amended."""

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
 
+from dejima.engine.amendments.versions import AMENDMENT_PENDING
 from dejima.engine.interface import Accepted
 from dejima.engine.refusals import TRANSACTION_TOO_LARGE, build_row_limit_error
 from dejima.model.transactions import Refusal
@@ -17,6 +18,7 @@ from dejima.protocol.attempts.staging import Stager
 from dejima.protocol.attempts.steps import StepBuilder, Steps, may_become_large
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.trials import AttemptTrials, TrialRun
+from dejima.protocol.attempts.writers import WriterCheck
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.consensus import Consensus
 from dejima.protocol.consensus.fencing import Fencing
@@ -31,6 +33,7 @@ from dejima.protocol.refusals import (
 )
 from dejima.protocol.sequencer.history import CommitHistory
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
+from dejima.rules.putbacks.form import RULE_REJECTED
 
 
 @dataclass(eq=False)
@@ -108,6 +111,8 @@ class Executor:
                 cascade.pending_deltas
                 and cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
             ):
+                if cascade.writer_check is not None:
+                    _add_writer_refusals(participation, cascade.writer_check, execution)
                 return attempts.record_execution(participation, execution)
 
     def _prepare_session(self, participation: ParticipantState, execution: Execution) -> Evaluation[None]:
@@ -249,6 +254,18 @@ class Executor:
             if group in self._groups.unstarted:
                 return self._groups.create_refusal(group)
         return None
+
+
+def _add_writer_refusals(participation: ParticipantState, check: WriterCheck, execution: Execution) -> None:
+    """This follows the propagation, in which a writer may itself have sent a change that it holds."""
+    participation.cascade.update_writer_refusals()
+    for index, refusal in check.refusals.items():
+        own_refusal = execution.refusals.get(index)
+        if own_refusal is None or own_refusal.code not in (AMENDMENT_PENDING, RULE_REJECTED):
+            execution.refusals[index] = refusal  # The held changes may be what the others lack.
+    batch = participation.header.batch
+    if execution.vote_type is VoteType.YES and check.refusals.keys() - (batch.probes if batch else ()):
+        execution.vote_type = VoteType.NO
 
 
 def _has_large_step(results: Results) -> bool:

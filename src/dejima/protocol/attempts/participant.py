@@ -6,6 +6,7 @@ from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
 from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.attempts.writers import WriterCheck
 from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
 from dejima.protocol.consensus.consensus import Consensus
 from dejima.protocol.consensus.delivery import Delivery
@@ -89,6 +90,11 @@ class Participant:
         if participation is None:
             if header.coordinator not in self._roster.alliance.peers:
                 raise ProtocolViolationError(f"{sender} names the unknown coordinator {header.coordinator!r}")
+            if header.protocol_level > self._roster.protocol_level:
+                raise ProtocolViolationError(
+                    f"{sender} sent an attempt with protocol_level={header.protocol_level} "
+                    f"to a peer with {self._roster.protocol_level}"
+                )
             if header.coordinator == self._roster.name or self._attempts.finished.get(attempt_id):
                 return
             if sender == header.coordinator and not delta.ancestors:
@@ -101,15 +107,24 @@ class Participant:
             return
         for index, digest in delta.key_digests.items() if delta.key_digests else ():
             participation.cascade.key_digests[index] = sender, digest
+        if group.has_writers and is_acceptable:
+            delta = self._hold_forbidden_changes(participation, sender, delta)
         if refusal is not None:
             self._attempts.fail_attempt(participation, Failure(refusal))
         elif participation.cascade.add_delta(delta) and participation.phase is not Phase.EVALUATING:
-            if participation.phase is not Phase.FAILED and participation.cascade.consume_deltas(
-                self._roster.alliance.settings.max_transaction_bytes
+            if participation.phase is not Phase.FAILED and (
+                participation.cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
+                or (group.has_writers and participation.cascade.update_writer_refusals())
             ):
                 self._executor.start_evaluation(participation)
             else:
                 self._attempts.pending_voters[participation] = None
+
+    def _hold_forbidden_changes(self, participation: ParticipantState, sender: str, delta: Delta) -> Delta:
+        cascade = participation.cascade
+        if cascade.writer_check is None:
+            cascade.writer_check = WriterCheck(self._roster.name, self._roster.alliance.settings)
+        return cascade.writer_check.filter_delta(sender, self._groups.records[delta.group].definition, delta)
 
     def handle_proceed(self, sender: str, message: Proceed) -> None:
         participation = self._attempts.participations.get((sender, message.number))

@@ -95,7 +95,7 @@ class ContentionRouter:
             raise ProtocolViolationError(f"{sender} delegates a write with a wrong path or host")
         if message.ticket in transactions.by_ticket:
             return
-        if not group.is_started:
+        if not (group.is_started and self._are_writers(message.update, sender)):
             self._outbox.send(sender, DelegateReply(message.ticket, None))
             return
         transaction = Transaction(
@@ -105,6 +105,11 @@ class ContentionRouter:
         transactions.by_ticket[message.ticket] = transaction
         if not transactions.refuse_if_full(transaction):
             transactions.contended.append((transaction, message.host))
+
+    def _are_writers(self, update: RowUpdate, sender: str) -> bool:
+        """A delegated change travels from this peer to `sender`, so it would count as this peer's."""
+        definition = self._groups.records[update.group].definition
+        return all(definition.is_writer(member, update.table) for member in (sender, self._roster.name))
 
     def handle_reply(self, sender: str, reply: DelegateReply) -> None:
         delegation = self._delegations.get(reply.ticket)

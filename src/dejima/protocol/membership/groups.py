@@ -36,6 +36,7 @@ class GroupState:
     others: tuple[str, ...]
     fingerprint: int
     is_started: bool
+    has_writers: bool = False
 
     def accepts_delta(self, delta: Delta) -> bool:
         return self.is_started and delta.fingerprint == self.fingerprint
@@ -74,7 +75,8 @@ class Groups:
             return
         others = tuple(member for member in members if member != self._roster.name)
         is_started = record.stage is Stage.STARTED and name not in self.unverified
-        self.states[name] = GroupState(others, compute_fingerprint(record.definition), is_started)
+        fingerprint, has_writers = compute_fingerprint(record.definition), bool(record.definition.writers)
+        self.states[name] = GroupState(others, fingerprint, is_started, has_writers)
         self._roster.group_labels[name] = format_label(name, members)
         if not is_started:
             self.unstarted.add(name)
