@@ -195,3 +195,6 @@ class StubPeer:
 
     def get_status(self):
         return self.status
+
+    def get_timings(self):
+        return {"participant": {"locks": {1000: 2}}}

@@ -51,6 +51,14 @@ def test_metrics_report_outcomes_phases_waits_and_reachability(blocked_peer, htt
     assert all(name.startswith("dejima_") for name, *_ in samples)
 
 
+def test_timings_have_the_phases_of_own_writes_and_of_attempts(blocked_peer, http):
+    histograms = http.get("/v1/timings").json()["histograms"]
+
+    assert histograms["participant"] == {"locks": {"1000": 2}}
+    [(microseconds, count)] = histograms["origin"]["apply"].items()
+    assert (int(microseconds), count) == (pytest.approx(500_000, rel=0.032), 1)
+
+
 def test_health_reports_a_database_problem_without_its_text(blocked_peer, http):
     response = http.get("/health")
 

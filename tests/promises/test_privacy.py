@@ -100,7 +100,7 @@ def run_workload(cluster, sqlite_peer):
     cluster.corrupt_database(sqlite_peer, "UPDATE item SET value = 7 WHERE id = 2")
     wait_until(lambda: "(id=2)" in str(cluster.get_status(sqlite_peer)["groups"]))
     for peer in PEERS:
-        for path in ("/v1/verify", "/v1/status", "/metrics", "/console", "/console/overview"):
+        for path in ("/v1/verify", "/v1/status", "/v1/timings", "/metrics", "/console", "/console/overview"):
             yield peer, cluster.send_request(peer, "GET", path).raise_for_status().text
 
 

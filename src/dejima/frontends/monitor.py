@@ -2,7 +2,7 @@
 
 import time
 from bisect import bisect_right
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
 from itertools import pairwise
 from operator import sub
@@ -10,6 +10,7 @@ from operator import sub
 from msgspec import Struct
 from msgspec.structs import replace
 
+from dejima.model.timings import round_duration
 from dejima.model.transactions import Outcome, Refusal, Status
 
 BUCKET_BOUNDS_SECONDS = (0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0, 10.0)
@@ -54,6 +55,8 @@ class TransactionMonitor:
     def __init__(self) -> None:
         self.latencies = {status: Histogram() for status in Status}
         self.phases = {phase: Histogram() for phase in PHASES}
+        self.phase_counts: dict[str, Counter[int]] = {phase: Counter() for phase in PHASES}
+        """The durations of `phases`, in the finer buckets of `Timings`."""
         self.recent_transactions: deque[TransactionRecord] = deque(maxlen=RECENT_TRANSACTION_COUNT)
         self.recent_refusals: deque[TransactionRecord] = deque(maxlen=RECENT_REFUSAL_COUNT)
         self._uncounted_records: list[TransactionRecord] = []
@@ -88,5 +91,7 @@ class TransactionMonitor:
         phase_bounds = pairwise(
             zip(*[record.timeline for record in records if record.timeline], strict=False)
         )
-        for histogram, (start_times, end_times) in zip(self.phases.values(), phase_bounds, strict=False):
-            histogram.add_samples(map(sub, end_times, start_times))
+        for phase, (start_times, end_times) in zip(PHASES, phase_bounds, strict=False):
+            durations = list(map(sub, end_times, start_times))
+            self.phases[phase].add_samples(durations)
+            self.phase_counts[phase].update(map(round_duration, durations))

@@ -47,6 +47,10 @@ class Outbox:
             return
         self._durability_waiters.append((self.request_sync(), function, arguments))
 
+    def observe_durability(self, function: Callable[[], None]) -> None:
+        """Call `function` once the record that was just logged is durable, without requesting a sync."""
+        self._durability_waiters.append((self.record_count, function, ()))
+
     def request_sync(self) -> int:
         """Have every record logged so far made durable, and return the `durable_count` that shows it."""
         if self._sync_requested_count < self.record_count:

@@ -9,6 +9,7 @@ from dejima.config.model import FAILOVER_TIMEOUT_SECONDS, Alliance
 from dejima.engine.interface import Commit
 from dejima.engine.jobs import CheckServer, DiscardPrepared, Procedure
 from dejima.model.changes import LockSet
+from dejima.model.timings import Timings
 from dejima.model.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 from dejima.protocol import messages
 from dejima.protocol.assembly import PeerAssembly
@@ -351,6 +352,9 @@ class Peer(PeerAssembly):
     def get_status(self, now: float) -> PeerStatus:
         status = self._create_status(self._get_state(), self._fencing.fence_reason, self.position)
         return self.reconfiguration.add_progress(status)
+
+    def get_timings(self) -> Timings:
+        return self._attempts.tracer.timings
 
     def _get_state(self) -> str:
         if self._fencing.fence_reason:

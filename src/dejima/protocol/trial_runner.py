@@ -92,12 +92,16 @@ class TrialRunner:
         """
         task = self._tasks[owner] = _Task(owner, evaluation, is_urgent)
         self.runnable.append(task)
+        if owner.trace:
+            owner.trace.enter_phase("trial_queue")
 
     def resume_evaluation(self, owner: LockOwner) -> None:
         task = self._tasks.get(owner)
         if task is not None and task.is_suspended:
             task.is_suspended = False
             self.runnable.append(task)
+            if owner.trace:
+                owner.trace.enter_phase("trial_queue")
 
     def cancel_evaluation(self, owner: LockOwner) -> None:
         self._tasks.pop(owner, None)
@@ -181,6 +185,9 @@ class TrialRunner:
             if self._tasks.get(task.owner) is task:
                 del self._tasks[task.owner]
             return
+        if trace := task.owner.trace:
+            waits_for_locks = awaited is Wait.RESUME and task.owner.blockers
+            trace.enter_phase("locks" if waits_for_locks else "trial_queue")
         if isinstance(awaited, TrialRequest):
             is_claim = awaited.may_assume and self._estimator.has_ordered_claim(awaited.steps)
             (self._claim_requests if is_claim else self._requests)[task] = awaited
@@ -206,6 +213,9 @@ class TrialRunner:
 
     def _submit_job(self, job: RunTrials | CaptureStep | RunLargeStep, tasks: list[_Task]) -> None:
         self._job_start_times.append(self._clock.now)
+        for task in tasks:
+            if task.owner.trace:
+                task.owner.trace.enter_phase("trial")
         position = self._history.begin_trial()
         self._jobs.submit_job(job, partial(self._handle_trials, tasks, self._clock.now, position))
 

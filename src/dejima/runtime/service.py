@@ -9,6 +9,7 @@ from dejima.engine.commits.timelines import TimelineHistory
 from dejima.engine.copies.comparison import TableReport
 from dejima.engine.interface import Reader
 from dejima.model.changes import LockSet
+from dejima.model.timings import Timings
 from dejima.model.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 
@@ -135,3 +136,5 @@ class PeerService(DataService, SessionService, Protocol):
         """Call `listener` whenever the applied position has advanced."""
 
     def get_status(self) -> PeerStatus: ...
+
+    def get_timings(self) -> Timings: ...

@@ -18,6 +18,7 @@ from dejima.engine.interface import Reader
 from dejima.engine.migrations.steps import CONFLICT_CAUSE
 from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.model.changes import LockSet
+from dejima.model.timings import Timings
 from dejima.model.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.protocol.membership.installation import STALE_READ_CAUSE, InstallationRequest
@@ -252,6 +253,9 @@ class RunningPeer:
             # The peer then exchanges no messages, so its failed pings say nothing about other nodes.
             status.state, status.unreachable_nodes = "mirror_unavailable", []
         return status
+
+    def get_timings(self) -> Timings:
+        return self._peer.get_timings()
 
     async def drain_writes(self) -> None:
         """Refuse new writes, and wait until the accepted ones and all votes have an outcome."""

@@ -142,4 +142,33 @@ def test_trend_shows_rising_latency_and_the_peer_whose_memory_grows(tmp_path):
     assert trend["max_growth"]["resident_mb"] == {"process": "fleet_1", "mb": 5}
     assert trend["max_growth"]["log_mb"]["mb"] == 0
     assert report["roles"]["app"]["cpu_seconds"] == 1
-    assert report["machine"] == {"core_count": 4, "cpu_percent": 25, "steal_percent": 10}
+    assert report["machine"] == {
+        "core_count": 4,
+        "cpu_percent": 25,
+        "steal_percent": 10,
+        "shared_postgresql_seconds": 0,
+    }
+
+
+def test_cpu_time_per_write_is_divided_among_threads_workers_and_postgresql(tmp_path):
+    write_shard(tmp_path, Shard(0, 1), [create_sample(0.1 + 0.1 * index, 0.01) for index in range(10)])
+    samples = [
+        HostUsage(
+            "host",
+            second,
+            4,
+            0.0,
+            0.0,
+            {"app_1": ProcessUsage(7, 9 + 0.8 * second, 0, 0, 0, 3 + 0.5 * second, 2 + 0.2 * second)},
+            {"app_1": 5 + 0.4 * second, "": 6 + 0.05 * second},
+        )
+        for second in range(-1, 4)
+    ]
+
+    report = summarize_history(read_history(tmp_path)) | {"start_time": 0.0}
+    add_usage(report, [samples])
+
+    expected = {"main_thread": 100, "other_threads": 20, "workers": 40, "postgresql": 80}
+    assert report["cpu_ms_per_write"]["app"] == expected
+    assert report["cpu_ms_per_write"]["all"] == expected | {"postgresql": 90}
+    assert report["main_thread_percent"] == {"p50": 50, "p90": 50, "max": 50, "busiest_node": "app_1"}

@@ -85,6 +85,9 @@ def test_production_profile_verifies_with_a_delayed_fleet(tmp_path):
     assert report["types"]["hot"]["mean_participants"] == 9
     assert all(report["sql_port"][name]["outcomes"]["committed"] for name in ("standard", "local", "read"))
     assert [entry["outcomes"]["invalid"] for entry in report["classes"].values()] == [0, 0, 0, 0]
+    assert all(report["cpu_ms_per_write"]["dispatcher"][part] > 0 for part in ("main_thread", "postgresql"))
+    assert report["phases"]["app"]["origin"].keys() == {"queue", "decide", "apply", "confirm"}
+    assert report["phases"]["dispatcher"]["participant"]["trial"]["mean_ms"] > 0
     delayed_p50_ms = report["fault"]["phases"]["from_peer"]["fault"]["p50_ms"]
     assert delayed_p50_ms is None or delayed_p50_ms > 50
 

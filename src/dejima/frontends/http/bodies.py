@@ -20,6 +20,7 @@ from dejima.engine.copies.comparison import TableReport
 from dejima.frontends import limits
 from dejima.frontends.context import InvalidRequestError
 from dejima.frontends.http.responses import ErrorBody, describe_refusal
+from dejima.model.timings import Timings
 from dejima.model.transactions import (
     AmendedRow,
     Outcome,
@@ -55,6 +56,12 @@ class QueryBody(Struct, forbid_unknown_fields=True, gc=False):
     parameters: dict[str, Any] = {}
     parameter_types: ParameterTypes = {}
     timeout_ms: TimeoutMilliseconds = limits.DEFAULT_TIMEOUT_MS
+
+
+class TimingsBody(Struct):
+    """By group and name, how often each duration in microseconds occurred."""
+
+    histograms: Timings
 
 
 class QueryResultBody(Struct, gc=False):

@@ -10,6 +10,7 @@ from dejima.frontends.http.bodies import (
     OutcomeBody,
     QueryBody,
     QueryResultBody,
+    TimingsBody,
     TransactionBody,
     VerificationBody,
 )
@@ -29,6 +30,7 @@ BODY_TYPES = (
     CommitBody,
     PeerStatus,
     VerificationBody,
+    TimingsBody,
 )
 STATUS_DESCRIPTIONS = {
     Status.COMMITTED: "Durable and visible at every affected peer.",
@@ -100,10 +102,12 @@ def _describe_data_paths() -> Json:
 
 def _describe_monitoring_paths() -> Json:
     status = _describe_body("The state of the peer.", PeerStatus)
+    timings = _describe_body("Histograms since the start of the process.", TimingsBody)
     metrics = _describe_text("Prometheus text format.", "text/plain")
     health = {200: {"description": "The peer is ready."}} | _describe_statuses(Status.UNAVAILABLE)
     return {
         "/v1/status": _describe_path("getStatus", "Get group health and blocked work.", {200: status}),
+        "/v1/timings": _describe_path("getTimings", "Get the durations of phases.", {200: timings}),
         "/metrics": _describe_path("getMetrics", "Get metrics.", {200: metrics}),
         "/health": {"get": {"operationId": "getHealth", "security": [], "responses": health}},
     }

@@ -36,6 +36,7 @@ class PeerRouter(Router):
             b"/health": (b"GET", NO_ACCESS, self._send_health),
             OUTCOME_PREFIX: (b"GET", READ_ACCESS, self._send_stored_outcome),
             b"/v1/status": (b"GET", READ_ACCESS, self._send_status),
+            b"/v1/timings": (b"GET", READ_ACCESS, self._send_timings),
             b"/v1/changes": (b"GET", READ_ACCESS, ChangeFeed(context).open_stream),
             b"/v1/verify": (b"GET", READ_ACCESS, VerifyEndpoint(context).start_verification),
             b"/metrics": (b"GET", READ_ACCESS, self._send_metrics),
@@ -81,6 +82,12 @@ class PeerRouter(Router):
 
     def _send_status(self, connection: Responder, request: Request) -> None:
         connection.send_response(OK_HEAD, bodies.encode_json(self._service.get_status()))
+
+    def _send_timings(self, connection: Responder, request: Request) -> None:
+        monitor = self._context.monitor
+        monitor.count_records()
+        body = bodies.TimingsBody({**self._service.get_timings(), "origin": dict(monitor.phase_counts)})
+        connection.send_response(OK_HEAD, bodies.encode_json(body))
 
     def _send_metrics(self, connection: Responder, request: Request) -> None:
         from dejima.frontends.http.metrics import (

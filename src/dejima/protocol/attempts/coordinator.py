@@ -70,6 +70,7 @@ from dejima.protocol.refusals import (
 )
 from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.sequencer.ordering import TimestampOrder
+from dejima.protocol.tracing import ReplyTrace
 from dejima.protocol.transactions.transaction import Transaction
 
 _MAX_HINT_REPETITIONS = 3
@@ -170,6 +171,8 @@ class Coordinator:
         header.timestamp, header.round_trip_ms = self._order.read_clock(), self._links.own_round_trip_ms
         header.clock_offset_seconds = self._order.compute_clock_offset()
         participation.start_tick = self._clock.tick
+        if participation.trace:
+            participation.trace.votes = ReplyTrace(self._clock)
 
     def withdraw_attempt(self, participation: ParticipantState) -> None:
         attempt = self.collecting.pop(participation.header.number)
@@ -318,6 +321,8 @@ class Coordinator:
         if self._clock.now - attempt.participation.start_time > _LATE_VOTE_SECONDS:
             self._links.sample_node(sender)
         attempt.record_vote(sender, vote, self._groups)
+        if (trace := attempt.participation.trace) and trace.votes:
+            trace.votes.add_reply(sender)
         self.leads.announce_lead(attempt, sender, vote)
 
     def _evaluate(self, attempt: CoordinatorState) -> None:
@@ -471,6 +476,8 @@ class Coordinator:
             self.abort_attempt(attempt, reason)
             return
         attempt.enter_phase(CoordinatorPhase.PROPOSED)
+        if participation.trace:
+            participation.trace.enter_phase("witnesses")
         self._proposed[header.number] = self.collecting.pop(header.number)
         attempt.floor = max(attempt.floor, *[vote.proposal for vote in votes.values()])
         record = CommitRecord(attempt.floor, {peer: vote.revision for peer, vote in votes.items()})

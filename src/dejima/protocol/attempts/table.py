@@ -23,6 +23,7 @@ from dejima.protocol.records import Discarded, Prepared
 from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
 from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.sequencer.ordering import TimestampOrder
+from dejima.protocol.tracing import Tracer
 from dejima.protocol.transactions.digest_store import KeyDigestStore
 from dejima.protocol.transactions.results import StoredResult, decode_result
 from dejima.protocol.transactions.table import TransactionTable
@@ -52,9 +53,12 @@ class AttemptTable:
         self.pending_voters: dict[ParticipantState, None] = {}
         """Participations that owe their coordinator a new vote."""
         self._turn_hosts: dict[ParticipantState, str] = {}
+        self.tracer = Tracer(self._roster.name, self._clock)
 
     def add_attempt(self, participation: ParticipantState) -> None:
         self.participations[participation.attempt_id] = participation
+        if participation.phase is not Phase.RECOVERED:
+            participation.trace = self.tracer.start_trace(participation.header)
         if (batch := participation.header.batch) is not None and batch.host:
             self._turn_hosts[participation] = batch.host
 
@@ -96,6 +100,8 @@ class AttemptTable:
 
     def announce_execution(self, participation: ParticipantState) -> None:
         """Vote on the current execution, and let the attempts that wait for its locks follow it."""
+        if participation.trace:
+            participation.trace.enter_phase("members")
         self.pending_voters[participation] = None
         self._offer_pipelining(participation)
 
@@ -107,6 +113,8 @@ class AttemptTable:
         """Vote to abort. The locks stay until the decision, since an earlier revision may commit."""
         if participation.phase is not Phase.FAILED and not participation.is_decided:
             participation.record_failure(failure)
+            if participation.trace:
+                participation.trace.enter_phase("members")
             self._runner.cancel_evaluation(participation)
             self.pending_voters[participation] = None
             self._fail_successors(participation)
@@ -135,6 +143,8 @@ class AttemptTable:
         participation.add_revision(Revision(record, outcomes, execution.view_changes))
         self._order.add_proposal(attempt_id, proposal, has_lead=lead_seconds > 0)
         self._outbox.log(record)
+        if participation.trace:
+            self._outbox.observe_durability(participation.trace.enter_until("vote_sync", "members"))
         for successor in participation.successors:
             self.pending_voters[successor] = None
 
@@ -169,6 +179,8 @@ class AttemptTable:
             entry = QueuedCommit(commit, participation.held_locks, release, report, execution.view_changes)
             entry.connection_id = participation.connection_id
             self._apply_queue.enqueue_local(entry)
+            if participation.trace:
+                self._outbox.observe_durability(participation.trace.enter_until("commit_sync", "apply"))
         else:
             release()
             report()
@@ -182,6 +194,8 @@ class AttemptTable:
             self.discard_attempt(participation)
             return
         participation.record_commit(revision, timestamp)
+        if participation.trace:
+            participation.trace.enter_phase("order")
         if participation.execution is None:
             self._runner.cancel_evaluation(participation)
             self._fail_successors(participation)
@@ -232,6 +246,8 @@ class AttemptTable:
                 participation.connection_id,
             )
             self._apply_queue.enqueue_shared(entry, record, timestamp, participation.commit_record)
+            if participation.trace:
+                self._outbox.observe_durability(participation.trace.enter_until("commit_sync", "apply"))
             self._fencing.recent_commits.add_commit(record, timestamp)
             if record.key_digests:
                 self._digest_store.add_digests(record.key_digests)
@@ -294,6 +310,8 @@ class AttemptTable:
 
     def _report_local(self, participation: ParticipantState, execution: Execution) -> None:
         del self.participations[participation.attempt_id]
+        if participation.trace:
+            self.tracer.finish_trace(participation.trace, "local")
         for index, transaction in participation.transactions.items():
             if index in execution.refusals and execution.refusals[index].code != MISPREDICTED:
                 self._transactions.refuse_transaction(transaction, execution.refusals[index])
@@ -304,6 +322,8 @@ class AttemptTable:
 
     def _release_applied(self, participation: ParticipantState) -> None:
         participation.record_apply()
+        if participation.trace:
+            participation.trace.enter_phase("database_sync")
         for successor in participation.successors:
             if successor.is_rechecked and not (
                 successor.is_decided or successor.has_unapplied_predecessors()
@@ -334,6 +354,9 @@ class AttemptTable:
 
     def _remove_attempt(self, participation: ParticipantState) -> None:
         del self.participations[participation.attempt_id]
+        if participation.trace:
+            group = self.tracer.get_group(participation.header, participation.phase is Phase.DISCARDED)
+            self.tracer.finish_trace(participation.trace, group)
         self.finished.put(participation.attempt_id, True)
         if self._fencing.unresolved:
             self._fencing.resolve_attempt(participation.attempt_id)

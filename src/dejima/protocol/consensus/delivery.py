@@ -18,6 +18,7 @@ from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import Released
 from dejima.protocol.recovery import RecoveredState
 from dejima.protocol.sequencer.ordering import TimestampOrder
+from dejima.protocol.tracing import ReplyTrace
 
 _RETRY_TICKS = 15
 TRIM_INTERVAL_SECONDS = 5.0
@@ -34,6 +35,7 @@ class _Committed:
     """Called with `remaining` after each confirmation but the last."""
     waiters: list[tuple[Collection[str], Callable[[], None]]] = field(default_factory=list)
     """The arguments of the calls of `wait_for_applies` that are still open."""
+    confirmations: ReplyTrace | None = None
 
 
 class Delivery:
@@ -112,6 +114,8 @@ class Delivery:
                 self._outbox.send(peer, Decision(number, record.timestamp, revision, clock))
         participation = self._attempts.participations[attempt_id]
         participation.commit_record = record
+        if participation.trace:
+            self.unconfirmed[number].confirmations = ReplyTrace(self._clock)
         self._attempts.commit_revision(participation, record.timestamp, record.revisions[name])
 
     def wait_for_applies(self, number: int, peers: Collection[str], on_applied: Callable[[], None]) -> None:
@@ -136,7 +140,8 @@ class Delivery:
             return
         if confirm.position > self._positions.get(sender, b""):
             self._positions[sender] = confirm.position
-        committed.remaining.pop(sender, None)
+        if committed.remaining.pop(sender, None) is not None and committed.confirmations:
+            committed.confirmations.add_reply(sender)
         waiters, committed.waiters = committed.waiters, []
         for peers, on_applied in waiters:
             if committed.remaining.keys().isdisjoint(peers):
@@ -146,6 +151,8 @@ class Delivery:
         if not committed.remaining:
             del self.unconfirmed[confirm.number]
             self._confirmed.append(confirm.number)
+            if committed.confirmations:
+                self._attempts.tracer.finish_replies("last_confirmation", committed.confirmations)
             self._set_trim_alarm()
             for origin in committed.origins:
                 self._outbox.send(origin, Finished(confirm.number))

@@ -6,6 +6,7 @@ from collections.abc import Container
 from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
 from dejima.model.spans import HAS_SPANS, SPAN
 from dejima.protocol.sequencer.span_locks import SpanLocks
+from dejima.protocol.tracing import Trace
 
 Rank = tuple[int, str, int]
 """(priority, coordinator, number). The lower rank is older."""
@@ -22,6 +23,7 @@ class LockOwner:
         "is_claiming",
         "may_be_overtaken",
         "rank",
+        "trace",
         "waiters",
     )
 
@@ -35,6 +37,7 @@ class LockOwner:
         """It expects to follow the holders that block it, so its request wounds none."""
         self.may_be_overtaken = False
         """Its awaited locks are outdated, and block no other claim."""
+        self.trace: Trace | None = None
 
 
 def find_queue_head(owner: LockOwner) -> LockOwner:

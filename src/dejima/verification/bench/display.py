@@ -1,17 +1,31 @@
 """Prints a report for a person and saves it for a program."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from itertools import islice
 from pathlib import Path
 
 import msgspec
 from rich.console import Console
 from rich.table import Column, Table
 
+from dejima.frontends.monitor import PHASES as ORIGIN_PHASES
+from dejima.protocol.tracing import PHASES as ATTEMPT_PHASES
 from dejima.verification.bench.parameters import BenchmarkError
 from dejima.verification.bench.report import PERCENTILES, Report
+from dejima.verification.bench.resource_report import CPU_PARTS
 from dejima.verification.bench.workload import SHARED_CLASSES
 
 MIN_PRINTED_TREND_INTERVAL_SECONDS = 6.0
+PRINTED_GROUPS = (
+    "origin",
+    "coordinator",
+    "participant",
+    "queued_coordinator",
+    "queued_participant",
+    "aborted_coordinator",
+    "aborted_participant",
+)
+PRINTED_MEMBER_COUNT = 3
 PRINTED_PHASES = ("before", "fault_from_1s", "after_from_5s")
 
 
@@ -23,6 +37,10 @@ def publish_report(report: Report, json_file: Path | None) -> None:
     for name, entry in report["classes"].items():
         for error, count in entry.get("unwarranted_refusals", {}).get("errors", {}).items():
             console.print(f"{name}: {count} unwarranted refusals: {error}")
+    for table in _create_time_tables(report):
+        console.print(table)
+    for line in _describe_slowest_nodes(report):
+        console.print(line)
     for role, usage in report.get("roles", {}).items():
         console.print(
             f"{role} x{usage['node_count']}: {usage['cpu_seconds']} CPU s "
@@ -83,6 +101,49 @@ def require_verified(report: Report) -> None:
         )
 
 
+def _create_time_tables(report: Report) -> Iterator[Table]:
+    for group in PRINTED_GROUPS:
+        if roles := {
+            role: entry[group] for role, entry in report.get("phases", {}).items() if group in entry
+        }:
+            table = _create_table(f"{group} p50/p99 ms", roles)
+            counts = (max(entry["count"] for entry in phases.values()) for phases in roles.values())
+            table.add_row(" count", *map(str, counts))
+            for phase in ORIGIN_PHASES if group == "origin" else ATTEMPT_PHASES:
+                entries = [phases.get(phase) for phases in roles.values()]
+                if any(entries):
+                    cells = (
+                        "{p50_ms:.1f}/{p99_ms:.1f}".format_map(entry) if entry else "" for entry in entries
+                    )
+                    table.add_row(f" {phase}", *cells)
+            yield table
+    if usage := report.get("cpu_ms_per_write"):
+        table = _create_table("CPU ms per write", CPU_PARTS)
+        for role, parts in usage.items():
+            table.add_row(f" {role}", *(f"{parts[part]:.2f}" for part in CPU_PARTS))
+        yield table
+
+
+def _create_table(label: str, headers: Iterable[str]) -> Table:
+    return Table(
+        label, *(Column(header, justify="right") for header in headers), box=None, padding=(0, 0, 0, 1)
+    )
+
+
+def _describe_slowest_nodes(report: Report) -> Iterator[str]:
+    for group, members in report.get("awaited_members", {}).items():
+        texts = [
+            f"{member} {entry['percent']:.0f}% ({entry['p50_ms']:.1f}/{entry['p99_ms']:.1f} ms)"
+            for member, entry in islice(members.items(), PRINTED_MEMBER_COUNT)
+        ]
+        if texts:
+            yield f"wait for the {group.replace('_', ' ')}: {', '.join(texts)}"
+    if percents := report.get("main_thread_percent"):
+        yield "main threads: median {p50}% busy, 90th percentile {p90}%, {busiest_node} {max}%".format_map(
+            percents
+        )
+
+
 def _describe_trend(trend: Report) -> Iterator[str]:
     for name in SHARED_CLASSES:
         yield f"{name} p99_ms per {trend['interval_seconds']:g} s: {trend['p99_ms'][name]}"
@@ -103,10 +164,7 @@ def _create_phase_table(impact: Report) -> Table:
 
 
 def _create_latency_table(report: Report) -> Table:
-    headers = ("count", "rejected", "infinite", "peers", *PERCENTILES)
-    table = Table(
-        "", *(Column(header, justify="right") for header in headers), box=None, padding=(0, 0, 0, 1)
-    )
+    table = _create_table("", ("count", "rejected", "infinite", "peers", *PERCENTILES))
     details = {f" {name}": entry for name, entry in report["types"].items() if name not in report["classes"]}
     rows = {"standard": report["classes"]["standard"]} | details | report["classes"]
     rows |= {f"SQL {name}": entry for name, entry in report.get("sql_port", {}).items()}

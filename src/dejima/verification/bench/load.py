@@ -8,7 +8,7 @@ import os
 import ssl
 import time
 from collections.abc import Awaitable, Iterator, Sequence
-from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from multiprocessing.connection import Connection
@@ -32,6 +32,7 @@ from dejima.verification.bench.primaries import PrimaryRouter
 from dejima.verification.bench.regions import count_regions
 from dejima.verification.bench.resources import record_usage
 from dejima.verification.bench.sql_sessions import CLIENT_ERRORS, SessionPool
+from dejima.verification.bench.timings import record_timings
 from dejima.verification.bench.workload import Shard
 from dejima.verification.history.faults.proxy import raise_file_limit
 from dejima.verification.history.files import open_recorder
@@ -96,9 +97,13 @@ def run_shards(
         for pipe in pipes:
             pipe.send(start_time)
         pids = {shard.index: process.pid or 0 for shard, process in zip(shards, processes, strict=True)}
+        measured_time = start_time + load.warmup_seconds
+        end_time = measured_time + load.duration_seconds
         with (
-            record_usage(directory, history_directory, pids, start_time + load.warmup_seconds),
-            _record_shard_feeds(directory, history_directory, shards) if load.is_audited else nullcontext(),
+            record_usage(directory, history_directory, pids, measured_time),
+            _record_shard_feeds(directory, history_directory, shards)
+            if load.is_audited
+            else record_timings(directory, history_directory, shards, measured_time, end_time),
         ):
             yield RunningLoad(start_time, pipes)
             _wait_for_shards(pipes)

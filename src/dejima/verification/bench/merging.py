@@ -9,6 +9,8 @@ import msgspec
 
 from dejima.verification.bench.parameters import BenchmarkError
 from dejima.verification.bench.report import Report, compute_histogram_percentiles, summarize_violations
+from dejima.verification.bench.resource_report import add_role_usage
+from dejima.verification.bench.timing_report import sum_role_timings, summarize_timings
 from dejima.verification.history.checks.order import check_boundary_orders
 
 
@@ -32,7 +34,7 @@ def read_region_reports(files: list[Path], section: str) -> list[Report]:
 def merge_reports(reports: list[Report]) -> Report:
     """Merge the results of `dejima bench report`."""
     generators = [report["generator"] for report in reports]
-    return {
+    merged = {
         **{key: reports[0][key] for key in ("benchmark", "load", "start_time")},
         **_merge_violations(reports),
         "committed_per_second": round(sum(report["committed_per_second"] for report in reports), 1),
@@ -52,7 +54,17 @@ def merge_reports(reports: list[Report]) -> Report:
             | {f"{name}_p99_ms": entry["p99_ms"] for name, entry in report["classes"].items()}
             for report in reports
         ],
+        **summarize_timings(
+            sum_role_timings(item for report in reports for item in report["timings"].items())
+        ),
     }
+    if processes := {
+        name: entry for report in reports for name, entry in report.get("processes", {}).items()
+    }:
+        hosts = {name: entry for report in reports for name, entry in report.get("hosts", {}).items()}
+        merged |= {"processes": processes, "hosts": hosts}
+        add_role_usage(merged, merged["load"]["duration_seconds"])
+    return merged
 
 
 def merge_verdicts(reports: list[Report]) -> Report:

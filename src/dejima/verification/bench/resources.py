@@ -14,6 +14,7 @@ import msgspec
 import psutil
 from msgspec import Struct
 
+from dejima.tools.cluster import get_postgresql_directory
 from dejima.tools.manifest import NodeEntry, PeerEntry, RunDirectory, read_manifest
 from dejima.tools.processes import get_running_pid
 
@@ -30,6 +31,9 @@ class ProcessUsage(Struct, array_like=True, gc=False):
     """Of its log and its mirror directory's, with their spare segments."""
     wal_bytes: int = 0
     """Of the SQLite write-ahead logs in its data directory."""
+    main_thread_seconds: float = 0.0
+    worker_seconds: float = 0.0
+    """The part of `cpu_seconds` that its descendants used."""
 
 
 class HostUsage(Struct, array_like=True, gc=False):
@@ -41,6 +45,8 @@ class HostUsage(Struct, array_like=True, gc=False):
     idle_seconds: float
     steal_seconds: float
     processes: dict[str, ProcessUsage]
+    postgresql_seconds: dict[str, float] = {}
+    """CPU time of the backends of each peer's database, and under "" that of the rest of the servers."""
 
 
 @contextmanager
@@ -83,6 +89,14 @@ class _UsageSampler:
         self._generator_pids = {f"{GENERATOR_ROLE}_{index}": pid for index, pid in generator_pids.items()}
         self._processes: dict[int, tuple[psutil.Process, int]] = {}
         """Every process with its parent's pid. `Process.children` would read them all again for each node."""
+        self._server_pid_files = {
+            get_postgresql_directory(node) / "data" / "postmaster.pid"
+            for node in self._nodes.values()
+            if isinstance(node, PeerEntry)
+        }
+        self._backends: dict[int, tuple[str, float]] = {}
+        """The peer, or "", and the last CPU time of each PostgreSQL process."""
+        self._postgresql_seconds: defaultdict[str, float] = defaultdict(float)
 
     def sample_host(self) -> HostUsage:
         unix_time, core_times = time.time(), psutil.cpu_times(percpu=True)
@@ -96,7 +110,31 @@ class _UsageSampler:
                 usage.wal_bytes = _sum_file_sizes(Path(node.data_directory).glob("*-wal"))
         idle_seconds = sum(core.idle + core.iowait for core in cores)
         steal_seconds = sum(core.steal for core in cores)
-        return HostUsage(socket.gethostname(), unix_time, len(cores), idle_seconds, steal_seconds, usages)
+        self._measure_postgresql(children)
+        return HostUsage(
+            socket.gethostname(),
+            unix_time,
+            len(cores),
+            idle_seconds,
+            steal_seconds,
+            usages,
+            dict(self._postgresql_seconds),
+        )
+
+    def _measure_postgresql(self, children: dict[int, list[int]]) -> None:
+        """Add the CPU time since the last sample. A backend's title is `postgres: USER DATABASE ...`."""
+        earlier, self._backends = self._backends, {}
+        for path in self._server_pid_files:
+            with suppress(FileNotFoundError, ValueError):
+                server_pid = int(path.read_text().partition("\n")[0])
+                for pid in (server_pid, *children[server_pid]):
+                    with suppress(KeyError, psutil.NoSuchProcess):
+                        process = self._processes[pid][0]
+                        peer, earlier_seconds = earlier.get(pid, ("", 0.0))
+                        words = [] if peer else " ".join(process.cmdline()).split()[2:3]
+                        peer = next((word for word in words if word in self._nodes), peer)
+                        self._backends[pid] = peer, (seconds := sum(process.cpu_times()[:2]))
+                        self._postgresql_seconds[peer] += seconds - earlier_seconds
 
     def _map_children(self) -> dict[int, list[int]]:
         known, self._processes = self._processes, {}
@@ -108,7 +146,7 @@ class _UsageSampler:
         return children
 
     def _measure_tree(self, root_pid: int, children: dict[int, list[int]]) -> ProcessUsage:
-        usage, pids = ProcessUsage(root_pid), [root_pid]
+        usage, pids, own_seconds = ProcessUsage(root_pid), [root_pid], 0.0
         for pid in pids:
             pids += children[pid]
             with suppress(KeyError, psutil.NoSuchProcess):
@@ -116,6 +154,14 @@ class _UsageSampler:
                 times = process.cpu_times()
                 usage.cpu_seconds += times.user + times.system + times.children_user + times.children_system
                 usage.resident_bytes += process.memory_info().rss
+                if pid == root_pid:
+                    own_seconds = times.user + times.system
+                    usage.main_thread_seconds = sum(
+                        thread.user_time + thread.system_time
+                        for thread in process.threads()
+                        if thread.id == pid
+                    )
+        usage.worker_seconds = usage.cpu_seconds - own_seconds
         return usage
 
 

@@ -34,6 +34,8 @@ from dejima.verification.bench.regions import list_region_peers, read_histories
 from dejima.verification.bench.report import Report, summarize_history, summarize_violations
 from dejima.verification.bench.resource_report import add_usage
 from dejima.verification.bench.resources import read_usage
+from dejima.verification.bench.timing_report import sum_role_timings, summarize_timings
+from dejima.verification.bench.timings import read_timings
 from dejima.verification.bench.unmanaged_notes import add_unmanaged_tables
 from dejima.verification.bench.verification import ClusterReader
 from dejima.verification.bench.workload import Shard
@@ -121,6 +123,7 @@ def create_report(
     """Verify the running cluster in `directory` against the history of every load, and report the last."""
     parameters, start_time = read_parameters(directory), time.monotonic()
     histories = read_histories(parameters, history_directories, region_index)
+    peers = list_region_peers(parameters, region_index)
     participants = read_participants(parameters, ClusterReader(directory), region_index)
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
         summary = executor.submit(
@@ -134,11 +137,13 @@ def create_report(
         report = {
             "benchmark": parameters,
             "region_index": region_index,
-            "counters": ClusterReader(directory).sum_counters(list_region_peers(parameters, region_index)),
+            "counters": ClusterReader(directory).sum_counters(peers),
             **summarize_violations(find_violations(directory, histories, region_index, participants)),
             **summary.result(),
         }
     add_usage(report, read_usage(history_directories[-1]))
+    timings = sum_role_timings(read_timings(history_directories[-1], peers).items())
+    report |= summarize_timings(timings) | ({} if region_index is None else {"timings": timings})
     return report | {"report_seconds": round(time.monotonic() - start_time, 1)}
 
 
