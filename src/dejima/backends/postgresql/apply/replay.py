@@ -2,8 +2,11 @@
 
 Operations on one row merge into its net change, so no statement names a row twice. An update that changes the
 input of a unique index is not merged: it runs alone, after all earlier operations on its table.
+
+A statement can use only the index of its table's identity, and locks only the partitions of its rows.
 """
 
+import math
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache, partial
 from graphlib import CycleError, TopologicalSorter
@@ -15,6 +18,7 @@ from msgspec import json
 from dejima.backends.postgresql.apply.sequences import SEQUENCE_TABLE
 from dejima.backends.postgresql.catalog.tables import StoredTable
 from dejima.backends.postgresql.schema.indexes import INDEX_TABLE
+from dejima.backends.postgresql.schema.triggers import EXECUTE_FUNCTION
 from dejima.backends.postgresql.trials.notifications import build_send_statement
 from dejima.backends.postgresql.values import get_column_type
 from dejima.config.model import ColumnType
@@ -22,12 +26,16 @@ from dejima.engine.refusals import MAX_RESULT_BYTES
 from dejima.rules.locks.schema import TableSchema
 from dejima.rules.rows import build_getter
 from dejima.sql.catalog import NOTIFICATION_TABLE
-from dejima.sql.text import quote_name, quote_names
+from dejima.sql.text import quote_name, quote_names, quote_text
 
 ROW_COUNT_MISMATCH = "22012"
 """The SQLSTATE of a statement that does not find all of its rows: it divides by zero to stop the commit."""
 
 _MAX_SINGLE_ROW_COUNT = 2
+_MAX_PRUNED_ROW_COUNT = 256
+"""Per statement on a partitioned table. Planning takes time for each pair of key and partition."""
+_PRUNING_MARKER = "\0"
+"""Stands in a WHERE clause for the conditions on the partition keys. No name can contain it."""
 
 ReplayStatement = tuple[str, bytes]
 """SQL, and its parameter: a JSON array with the concatenated images of each row."""
@@ -59,6 +67,7 @@ class _TableWriter:
     def __init__(self, table: StoredTable, *, is_single: bool) -> None:
         self._table = table
         self._is_single = is_single
+        self._is_sliced = table.is_partitioned and bool(table.layout.identity)
         self._columns = table.layout.columns
         self._writable = [name for name, column in table.columns.items() if not column.is_generated]
         self._assignable = [name for name in self._writable if table.columns[name].attidentity != "a"]
@@ -97,15 +106,73 @@ class _TableWriter:
         outer side, and compares every row with every change.
         """
         table = self._table
-        key_condition = " AND ".join(
-            f"target.{quote_name(name)} = {self._format_value(name)}" for name in table.layout.identity
+        if self._is_single and (len(table.layout.identity) == 1 or table.is_partitioned):
+            sql = f"{head} WHERE {self._build_key_condition()}{_PRUNING_MARKER}"
+            return self._add_pruning(_check_row_count(sql, "1"))
+        # No index can serve a disjunction, but the executor selects the row's partition by it.
+        partition_condition = "".join(
+            " AND (target.{0} = {1} OR target.{0} IS NULL)".format(quote_name(name), self._format_value(name))
+            for name in table.partition_columns
         )
+        row_source = f"FROM {table.sql_name} AS target WHERE {self._build_lookup(partition_condition)}"
         if self._is_single:
-            return _check_row_count(f"{head} WHERE {key_condition}", "1")
-        row_query = f"SELECT tableoid, ctid FROM {table.sql_name} AS target WHERE {key_condition} LIMIT 1"
-        condition = f"{_IS_LOCATED} AND {key_condition}" if table.is_partitioned else _IS_LOCATED
-        sql = f"{head} {keyword} {_CHANGES}, LATERAL ({row_query}) AS located WHERE {condition}"
-        return _check_row_count(sql, "jsonb_array_length($1)")
+            return _check_row_count(f"{head} WHERE target.ctid = (SELECT ctid {row_source})", "1")
+        sql = (
+            f"{head} {keyword} {_CHANGES}, LATERAL (SELECT tableoid, ctid {row_source}) AS located "
+            f"WHERE {_IS_LOCATED}{partition_condition}{_PRUNING_MARKER}"
+        )
+        return self._add_pruning(_check_row_count(sql, "jsonb_array_length($1)"))
+
+    def _build_key_condition(self) -> str:
+        return " AND ".join(
+            f"target.{quote_name(name)}{order.collate_clause if order else ''} "
+            f"{order.equal if order else '='} {self._format_value(name)}"
+            for name, order in zip(self._table.layout.identity, self._table.identity_orders, strict=True)
+        )
+
+    def _build_lookup(self, partition_condition: str) -> str:
+        """Return the clauses after WHERE that select one row in the order of the identity's index.
+
+        Any other index would need a sort. The planner drops an order on columns that it knows to be equal
+        to a value, so the condition is a closed range.
+        """
+        conditions, sort_keys = [], []
+        suffix = partition_condition + (_PRUNING_MARKER if self._table.is_partitioned else "")
+        for name, order in zip(self._table.layout.identity, self._table.identity_orders, strict=True):
+            if order is None:
+                return f"{self._build_key_condition()}{suffix} LIMIT 1"
+            column, value = f"target.{quote_name(name)}{order.collate_clause}", self._format_value(name)
+            conditions += [
+                f"{column} {each} {value}" for each in (order.greater_or_equal, order.less_or_equal)
+            ]
+            sort_keys.append(column + order.sort_clause)
+        return f"{' AND '.join(conditions)}{suffix} ORDER BY {', '.join(sort_keys)} LIMIT 1"
+
+    def _add_pruning(self, sql: str) -> str:
+        """Return a statement that runs `sql` with its rows' partition keys as constants at each marker.
+
+        A plan without them would lock every partition and index, which can exceed the server's lock table.
+        """
+        table = self._table
+        if not table.is_partitioned:
+            return sql.replace(_PRUNING_MARKER, "")
+        keys = [
+            *(f"target.{quote_name(name)}" for name in table.partition_columns),
+            *table.partition_expressions,
+        ]
+        conditions = ", ".join(
+            f"""format(' AND ((%1$s) IN (%2$s)' || CASE WHEN count(DISTINCT ({key})::text) = 1
+                AND count({key}) = count(*) THEN ')' ELSE ' OR (%1$s) IS NULL)' END, {quote_text(key)},
+                string_agg(DISTINCT format('%L::%s', {key}, format_type(pg_typeof({key}), -1)), ','))"""
+            for key in keys
+        )
+        names = list(table.columns) if table.partition_expressions else table.partition_columns
+        values = ", ".join(map(self._format_value, names)) + ("" if self._is_single else f" FROM {_CHANGES}")
+        template = quote_text(sql.replace("%", "%%").replace(_PRUNING_MARKER, "%1$s"))
+        return (  # The empty root gives the values their names and collations.
+            f"SELECT {EXECUTE_FUNCTION}(format({template}, concat({conditions})), $1::jsonb) FROM ("
+            f"SELECT {quote_names(names)} FROM ONLY {table.sql_name} UNION ALL SELECT {values}) AS target"
+        )
 
     def build_keyless_delete_sql(self, indexed_columns: Sequence[str], are_null: Sequence[bool]) -> str:
         """Delete rows by their text in one scan. `are_null` says which `indexed_columns` are NULL in all."""
@@ -124,11 +191,11 @@ class _TableWriter:
                     FROM {_CHANGES} GROUP BY 1) AS changes)
             SELECT tableoid, ctid,
                 row_number() OVER (PARTITION BY {stored_text})
-                    <= ((TABLE counts)->{stored_text})::int AS is_deleted
+                    <= ((TABLE counts)->{stored_text})::int AS "dejima is deleted"
             FROM {table.sql_name} AS target
-            WHERE {" AND ".join([*conditions, "(TABLE counts) ?"])} {stored_text}
-        ) AS located WHERE {_IS_LOCATED} AND located.is_deleted"""
-        return _check_row_count(sql, "jsonb_array_length($1)")
+            WHERE {" AND ".join([*conditions, "(TABLE counts) ?"])} {stored_text}{_PRUNING_MARKER}
+        ) AS located WHERE {_IS_LOCATED} AND located."dejima is deleted"{_PRUNING_MARKER}"""
+        return self._add_pruning(_check_row_count(sql, "jsonb_array_length($1)"))
 
     def encode_rows(self, rows: list[_Image]) -> list[bytes]:
         """Return one parameter, or several if `rows` could exceed the size limit of jsonb."""
@@ -142,7 +209,13 @@ class _TableWriter:
         return self.encode_rows(rows[:middle]) + self.encode_rows(rows[middle:])
 
     def list_statements(self, rows_by_sql: Mapping[str, list[_Image]]) -> list[ReplayStatement]:
-        return [(sql, part) for sql, rows in rows_by_sql.items() if rows for part in self.encode_rows(rows)]
+        statements = []
+        for sql, rows in rows_by_sql.items():
+            is_sliced = self._is_sliced and sql != self.insert_sql
+            step = _MAX_PRUNED_ROW_COUNT if is_sliced else len(rows) or 1
+            for start in range(0, len(rows), step):
+                statements += [(sql, part) for part in self.encode_rows(rows[start : start + step])]
+        return statements
 
 
 class _KeylessTablePlanner:
@@ -186,6 +259,8 @@ class _TablePlanner:
         unique_inputs = {name for index in schema.unique_indexes for name in schema.list_index_inputs(index)}
         self._get_unique_inputs = build_getter(columns, unique_inputs)
         self._get_identity = build_getter(columns, table.layout.identity)
+        # A list of values selects partitions only by the first column of a key.
+        self._max_single_row_count = math.inf if table.has_composite_partition_key else _MAX_SINGLE_ROW_COUNT
         self._writers = {is_single: _TableWriter(table, is_single=is_single) for is_single in (False, True)}
 
     def add_statements(self, operations: Sequence[Any], statements: list[ReplayStatement]) -> None:
@@ -212,7 +287,7 @@ class _TablePlanner:
 
     def _add_independent_changes(self, changes: Sequence[Any], statements: list[ReplayStatement]) -> None:
         """Deletions run first, because they release the unique values that insertions may claim."""
-        writer = self._writers[len(changes) <= _MAX_SINGLE_ROW_COUNT]
+        writer = self._writers[len(changes) <= self._max_single_row_count]
         rows_by_sql: dict[str, list[_Image]] = {writer.delete_sql: []}
         for old, new in changes:
             if old and new and (sql := writer.get_update_sql(tuple(map(ne, old, new)))):

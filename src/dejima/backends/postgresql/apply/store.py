@@ -47,7 +47,7 @@ _SETTINGS = {
     # Every statement finds its rows by key, so its plan must not depend on the size that a table once had.
     "plan_cache_mode": "force_generic_plan",
     **dict.fromkeys(("enable_seqscan", "enable_bitmapscan", "enable_hashjoin", "enable_mergejoin"), "off"),
-    **dict.fromkeys(("enable_material", "enable_memoize"), "off"),
+    **dict.fromkeys(("enable_material", "enable_memoize", "enable_sort", "enable_incremental_sort"), "off"),
 }
 _INSERT_BATCH_SQL = f"INSERT INTO {COMMITS_TABLE} VALUES ($1, $2, $3, $4)"
 _INSERT_POSITION_SQL = f"{_INSERT_BATCH_SQL} ON CONFLICT (position) DO NOTHING"

@@ -10,10 +10,13 @@ _DEFINITIONS_SQL = """SELECT 'column' AS kind, quote_ident(attname), '' AS body,
 FROM pg_attribute
 WHERE attrelid = %(oid)s AND attnum > 0 AND attnotnull AND attname NOT IN (
     SELECT attname FROM pg_attribute JOIN pg_inherits ON inhparent = attrelid
-    WHERE inhrelid = %(oid)s AND attnotnull)
-UNION ALL SELECT CASE contype WHEN 'c' THEN 'check' WHEN 'f' THEN 'foreign key' ELSE 'key' END,
+    WHERE inhrelid = %(oid)s AND attnotnull) AND NOT EXISTS (SELECT FROM pg_constraint
+    WHERE (conrelid, conkey[1], contype) = (attrelid, attnum, 'n') AND NOT convalidated)
+UNION ALL SELECT CASE WHEN contype IN ('c', 'n') THEN 'check' WHEN contype = 'f' THEN 'foreign key'
+    ELSE 'key' END,
     quote_ident(conname), pg_get_constraintdef(oid), false
-FROM pg_constraint WHERE conrelid = %(oid)s AND contype IN ('c', 'f', 'p', 'u', 'x')
+FROM pg_constraint WHERE conrelid = %(oid)s
+    AND (contype IN ('c', 'f', 'p', 'u', 'x') OR contype = 'n' AND NOT convalidated)
     AND conparentid = 0 AND coninhcount = 0
 UNION ALL SELECT 'trigger', quote_ident(tgname), pg_get_triggerdef(oid), false FROM pg_trigger
 WHERE tgrelid = %(oid)s AND NOT tgisinternal AND tgparentid = 0 AND tgenabled = 'O' AND tgname !~ '^dejima_'

@@ -9,7 +9,8 @@ from dejima.backends.postgresql.connection import Connection, Session
 from dejima.config.model import PeerConfig
 from dejima.errors import ConfigurationError
 
-_MIN_SERVER_VERSION = 15_00_00
+MIN_MAJOR_VERSION, MAX_MAJOR_VERSION = 15, 18
+"""A later catalog can give a known column a new meaning, as 18 did with `attnotnull` and `indisunique`."""
 _TABLES_SQL = f"""WITH relations AS ({RELATIONS.replace("%", "%%")}), managed AS (
     SELECT * FROM relations
     WHERE root IN (SELECT oid FROM relations WHERE relkind IN ('r', 'p') AND name <> ALL (%s::text[])))"""
@@ -36,10 +37,15 @@ SELECT format('GRANT %%s ON %%s TO %%I;', string_agg(privilege, ', ' ORDER BY pr
     current_user) FROM missing GROUP BY object ORDER BY object"""
 
 
+def _has_known_version(connection: Connection) -> bool:
+    return MIN_MAJOR_VERSION <= connection.libpq.server_version // 10_000 <= MAX_MAJOR_VERSION
+
+
 def list_server_errors(connection: Connection, config: PeerConfig) -> Iterator[ConfigurationError]:
-    if (version := connection.libpq.server_version) < _MIN_SERVER_VERSION:
-        cause = f"the server has version {version // 10_000}"
-        yield ConfigurationError(config.file, "database", cause, "use PostgreSQL 15 or later")
+    if not _has_known_version(connection):
+        cause = f"the server has version {connection.libpq.server_version // 10_000}"
+        fix = f"use PostgreSQL {MIN_MAJOR_VERSION} to {MAX_MAJOR_VERSION}"
+        yield ConfigurationError(config.file, "database", cause, fix)
     if connection.fetch_rows("SELECT current_setting('track_counts')") == [("off",)]:
         yield ConfigurationError(config.file, "database", "the server has track_counts=off", "turn it on")
 
@@ -53,7 +59,7 @@ def list_prerequisite_errors(config: PeerConfig) -> Iterator[ConfigurationError]
             yield ConfigurationError(config.file, "database", cause, "connect directly or in session mode")
             return
         yield from list_server_errors(connection, config)
-        if connection.libpq.server_version >= _MIN_SERVER_VERSION:
+        if _has_known_version(connection):
             with connection.open_session() as session:
                 yield from _list_role_errors(session, config)
 

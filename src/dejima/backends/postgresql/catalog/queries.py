@@ -11,14 +11,22 @@ VIEW_ANCHOR = f"{OWN_SCHEMA}.shared_table"
 """An empty type on which every shared table depends. Dropping it drops them in all sessions."""
 CREATE_VIEW_ANCHOR = f"CREATE TYPE {VIEW_ANCHOR} AS ENUM ()"
 COMMITS_TABLE, RESULTS_TABLE = f"{OWN_SCHEMA}.commits", f"{OWN_SCHEMA}.results"
+TEMPORAL_FOREIGN_KEY = "period"
+"""The `contype` in `CONSTRAINTS` of a foreign key with PERIOD, which equal keys do not describe."""
 
 _IS_MEMBER_SCHEMA = f"nspname !~ '^(pg_.*|information_schema|{OWN_SCHEMA}|{NOTIFY_SCHEMA})$'"
 _WITH_RELATION = f"""
 WITH relation AS (
     SELECT c.*, nspname, coalesce(pg_partition_root(c.oid)::oid, c.oid) AS root
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND {_IS_MEMBER_SCHEMA} AND NOT EXISTS
+    WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND {_IS_MEMBER_SCHEMA}
+        AND relname <> 'dejima_absent_member' AND NOT EXISTS
         (SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e'))"""
+
+
+def build_enforcement_test(alias: str) -> str:
+    """Return whether the `pg_constraint` row `alias` is enforced. Servers before 18 have no such column."""
+    return f"({alias}.convalidated OR (to_jsonb({alias}) -> 'conenforced') IS DISTINCT FROM 'false')"
 
 
 def _select_names(relation: str, numbers: str) -> str:
@@ -41,6 +49,13 @@ SELECT oid, root, relkind, relname, nspname, format('%I.%I', nspname, relname) A
             AND EXISTS (SELECT FROM pg_inherits WHERE r.oid IN (inhrelid, inhparent)) THEN 'uses inheritance'
         WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.oid AND attgenerated = 'v')
             THEN 'has a VIRTUAL generated column'
+        WHEN relkind = 'r' AND relam NOT IN (
+            SELECT oid FROM pg_am WHERE amhandler = 'pg_catalog.heap_tableam_handler'::regproc)
+            THEN 'has another access method than heap'
+        WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.oid AND attgenerated NOT IN ('', 's'))
+            THEN 'has an unknown kind of generated column'
+        WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = r.oid AND contype::text !~ '[cfnptux]')
+            THEN 'has an unknown kind of constraint'
         WHEN row_security_active(oid) THEN 'has row security, which this role does not bypass'
         WHEN nspname || relname ~ '[.]' THEN 'has a period in its name'
         WHEN nspname = 'public' AND NOT pg_table_is_visible(oid) THEN 'is hidden by the search_path'
@@ -48,7 +63,9 @@ SELECT oid, root, relkind, relname, nspname, format('%I.%I', nspname, relname) A
 FROM relation r ORDER BY nspname, relname"""
 
 COLUMNS = f"""{_WITH_RELATION}
-SELECT root, attname, atttypid, attnotnull, attidentity, attgenerated <> '' AS is_generated,
+SELECT root, attname, atttypid, attidentity, attgenerated <> '' AS is_generated,
+    attnotnull AND NOT EXISTS (SELECT FROM pg_constraint
+        WHERE conrelid = r.oid AND contype = 'n' AND conkey[1] = attnum AND NOT convalidated) AS is_required,
     coalesce(pg_get_expr(adbin, adrelid),
         (SELECT pg_get_expr(typdefaultbin, 0) FROM pg_type WHERE oid = atttypid)) AS default_sql,
     base.oid AS type_oid, base.typtype = 'e' AS is_enum,
@@ -81,31 +98,58 @@ SELECT root, indexrelid::regclass::text AS name, indisprimary AND r.oid = root A
     EXISTS (SELECT FROM pg_collation WHERE oid = ANY (indcollation) AND NOT collisdeterministic)
         AS is_nondeterministic,
     ARRAY(SELECT oprname FROM unnest(conexclop) WITH ORDINALITY AS k (oid, ordinal)
-          JOIN pg_operator USING (oid) ORDER BY ordinal) AS operators
+          JOIN pg_operator USING (oid) ORDER BY ordinal) AS operators,
+    (SELECT json_agg(json_build_object('operators', operators, 'options', options,
+            'collation', nullif(collation_oid, 0)::regcollation::text) ORDER BY ordinal)
+        FROM unnest(indclass::oid[], indcollation::oid[], indoption::int2[])
+            WITH ORDINALITY AS k (class_oid, collation_oid, options, ordinal),
+        LATERAL (
+            SELECT array_agg(format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)
+                ORDER BY amopstrategy) AS operators
+            FROM pg_opclass c JOIN pg_am a ON a.oid = opcmethod AND amname = 'btree'
+            JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype)
+            JOIN pg_operator o ON o.oid = amopopr WHERE c.oid = class_oid) AS strategies
+        WHERE indisunique AND r.oid = root) AS orders
 FROM relation r JOIN pg_index ON indrelid = r.oid
-LEFT JOIN pg_constraint ON conrelid = r.oid AND conindid = indexrelid AND contype = 'x'
+LEFT JOIN pg_constraint ON conrelid = r.oid AND conindid = indexrelid AND contype IN ('p', 'u', 'x')
 WHERE NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = indexrelid) ORDER BY NOT indisprimary, name"""
 
 CONSTRAINTS = f"""{_WITH_RELATION}
-SELECT root, format('%I.%I', nspname, conname) AS sql_name, contype, condeferred, confupdtype, confdeltype,
+SELECT root, format('%I.%I', nspname, conname) AS sql_name, condeferred, confupdtype, confdeltype,
+    CASE WHEN contype = 'n' THEN 'c' WHEN NOT is_exclusion THEN contype::text
+        WHEN contype = 'f' THEN '{TEMPORAL_FOREIGN_KEY}' ELSE 'x' END AS contype,
     condeferrable, coalesce(pg_partition_root(confrelid)::oid, confrelid) AS parent, convalidated,
     r.oid = root AND coalesce(pg_partition_root(confrelid) = confrelid, true) AND confmatchtype <> 'f'
         AND NOT EXISTS (SELECT FROM pg_index WHERE indexrelid = conindid AND indnullsnotdistinct)
-        AND contype IN ('f', 'p', 'u') AS is_simple_key,
+        AND contype IN ('f', 'p', 'u') AND NOT is_exclusion AS is_simple_key,
     {_select_names("conrelid", "conkey")} AS columns,
     {_select_names("confrelid", "confkey")} AS parent_columns,
-    pg_get_expr(conbin, conrelid) AS check_sql
-FROM relation r JOIN pg_constraint ON conrelid = r.oid
+    coalesce(pg_get_expr(conbin, conrelid), (SELECT format('(%I IS DISTINCT FROM NULL)', attname)
+        FROM pg_attribute WHERE attrelid = conrelid AND attnum = conkey[1] AND contype = 'n')) AS check_sql
+FROM relation r JOIN pg_constraint c ON conrelid = r.oid,
+LATERAL (SELECT EXISTS (SELECT FROM pg_index WHERE indexrelid = conindid AND indisexclusion)) i (is_exclusion)
 WHERE conparentid = 0 AND conislocal AND (contype <> 't' OR conname !~ '^dejima_[0-9a-f]{{8}}$')
+    AND NOT (contype = 'n' AND convalidated) AND {build_enforcement_test("c")}
 ORDER BY conname"""
+"""The enforced constraints. `contype` says how each behaves, which may differ from its declaration.
 
-CHECKS = """
+A key WITHOUT OVERLAPS is an exclusion constraint, and a NOT NULL that older rows may violate is a check.
+"""
+
+PARTITION_KEYS = f"""{_WITH_RELATION}
+SELECT root, {_select_names("partrelid", "partattrs")} AS columns,
+    CASE WHEN r.oid = root THEN pg_get_expr(partexprs, partrelid) END AS expressions_sql
+FROM relation r JOIN pg_partitioned_table ON partrelid = r.oid"""
+"""One row for each level. An expression of a lower level may fail for the rows of other partitions."""
+
+CHECKS = f"""
 WITH RECURSIVE used_type (oid) AS (
     SELECT atttypid FROM pg_attribute WHERE attrelid = ANY (%(oids)s::oid[])
     UNION SELECT coalesce(atttypid, greatest(typbasetype, typelem)) FROM used_type JOIN pg_type USING (oid)
     LEFT JOIN pg_attribute ON attrelid = typrelid)
-SELECT conname, pg_get_expr(conbin, conrelid) FROM pg_constraint
-WHERE contype = 'c' AND (conrelid = ANY (%(oids)s::oid[]) OR nullif(contypid, 0) IN (TABLE used_type))"""
+SELECT conname, pg_get_expr(conbin, conrelid) FROM pg_constraint c
+WHERE contype = 'c' AND (conrelid = ANY (%(oids)s::oid[]) OR nullif(contypid, 0) IN (TABLE used_type))
+    AND {build_enforcement_test("c")}"""
 """The conditions of the tables `oids`, and of the domains in their columns' types."""
 
 CLOCK_PATTERN = (

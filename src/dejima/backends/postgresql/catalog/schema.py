@@ -84,14 +84,17 @@ class MemberSchema:
             texts = [*(row.default_sql or "" for row in columns[oid]), *(row.sql for row in triggers[oid])]
             self.table_functions[name] += self.system_functions.intersection(split_words(" ".join(texts)))
         time_zone_checks = _group_by_table(session, queries.TIME_ZONE_CHECKS)
+        partition_keys = _group_by_table(session, queries.PARTITION_KEYS)
+        temporal_checks = self._build_temporal_checks(constraints)
         self.tables = {
             relation.name: StoredTable(
                 relation,
                 columns[oid],
                 indexes[oid],
                 constraints[oid],
-                self._build_triggers(calls[oid]),
+                self._build_triggers(calls[oid]) + temporal_checks[oid],
                 self._names,
+                partition_keys=partition_keys[oid],
                 has_time_zone_check=oid in time_zone_checks,
                 has_local_time_check=any(row.may_go_back for row in time_zone_checks.get(oid, ())),
             )
@@ -258,6 +261,19 @@ class MemberSchema:
                 raise ConfigurationError(self._config.file, "exempt_tables", cause, fix)
             trigger = Trigger(label, "", tuple(sorted(tables)), assigned_columns=())
             triggers.append(trigger if row is None else self._refine_trigger(trigger, functions, row))
+        return triggers
+
+    def _build_temporal_checks(self, constraints: dict[int, list[Any]]) -> dict[int, list[Trigger]]:
+        """Describe a foreign key with PERIOD as a trigger on each table that reads the whole other one."""
+        triggers = defaultdict(list)
+        for key in (row for rows in constraints.values() for row in rows):
+            if key.contype == queries.TEMPORAL_FOREIGN_KEY and key.parent in self._names:
+                for oid, other_oid, event in (
+                    (key.root, key.parent, "insert"),
+                    (key.parent, key.root, "delete"),
+                ):
+                    label, tables = f"foreign key {key.sql_name}", (self._names[other_oid],)
+                    triggers[oid].append(Trigger(label, "", tables, (), (event, "update"), is_after=True))
         return triggers
 
     def _refine_trigger(self, trigger: Trigger, functions: list[str], row: Any) -> Trigger:

@@ -13,7 +13,7 @@ from psycopg import pq
 
 from dejima.backends.postgresql.catalog.definitions import VIEW_PREFIX
 from dejima.backends.postgresql.catalog.partition_layouts import has_unlogged_changes
-from dejima.backends.postgresql.catalog.queries import OWN_SCHEMA
+from dejima.backends.postgresql.catalog.queries import OWN_SCHEMA, build_enforcement_test
 from dejima.backends.postgresql.catalog.schema import MemberSchema
 from dejima.backends.postgresql.connection import Connection, build_call, build_settings_call
 from dejima.backends.postgresql.lock_timeouts import execute_with_lock_timeout
@@ -21,7 +21,8 @@ from dejima.backends.postgresql.schema.triggers import PLANNING_NOTICE, REPLAY_F
 from dejima.model.changes import Row
 from dejima.sql.text import quote_text
 
-_DEFINITIONS_SQL = """
+_PARTITION, _FILE = "a partition", "a file"
+_DEFINITIONS_SQL = f"""
 WITH RECURSIVE tree (root, oid) AS (
     SELECT oid, oid FROM unnest($1::oid[]) AS oid
     UNION ALL SELECT root, inhrelid FROM tree JOIN pg_inherits ON inhparent = oid AND NOT inhdetachpending
@@ -41,6 +42,10 @@ SELECT root::bigint, kind, md5(string_agg(DISTINCT item, ',')) FROM (
     UNION ALL SELECT root, 'a column',
         concat(attname, ROW(attnum, atttypid, atttypmod, attnotnull, attcollation, attgenerated, attidentity))
     FROM tree JOIN pg_attribute ON attrelid = oid AND attnum > 0 WHERE oid = root
+    UNION ALL SELECT root, 'a generated column',
+        concat(adnum, regexp_replace(adbin, ':location -?\\d+', '', 'g'))
+    FROM tree JOIN pg_attrdef ON adrelid = root AND tree.oid = root
+    JOIN pg_attribute ON attrelid = root AND attnum = adnum AND attgenerated <> ''
     UNION ALL SELECT root, 'an enum label', concat(pg_enum.oid, enumlabel)
     FROM tree JOIN pg_attribute ON attrelid = tree.oid
     JOIN pg_type ON pg_type.oid = atttypid AND atttypid >= 16384
@@ -50,16 +55,16 @@ SELECT root::bigint, kind, md5(string_agg(DISTINCT item, ',')) FROM (
         concat(item, CASE WHEN NOT EXISTS (SELECT FROM index AS parent
         WHERE parent.oid = index.root AND parent.item = index.item) THEN oid END)
     FROM index
-    UNION ALL SELECT root, CASE WHEN contype <> 'c' OR conbin::text ~ ':funcid \\d{5}|SQLVALUEFUNCTION'
+    UNION ALL SELECT root, CASE WHEN contype <> 'c' OR conbin::text ~ ':funcid \\d{{5}}|SQLVALUEFUNCTION'
         OR EXISTS (SELECT FROM regexp_matches(conbin::text, 'funcid (\\d+)', 'g') AS call (oids)
             WHERE (SELECT provolatile FROM pg_proc WHERE pg_proc.oid = oids[1]::oid) <> 'i')
         THEN 'a constraint' ELSE '' END,
         concat(ROW(conrelid, conkey, confrelid, confkey, confupdtype, confdeltype, condeferrable,
             condeferred, conexclop, conbin))
-    FROM tree JOIN pg_constraint ON conrelid = tree.oid AND contype IN ('c', 'f', 'x')
-        AND conparentid = 0 AND coninhcount = 0
+    FROM tree JOIN pg_constraint AS c ON conrelid = tree.oid AND contype IN ('c', 'f', 'x')
+        AND conparentid = 0 AND coninhcount = 0 AND {build_enforcement_test("c")}
     UNION ALL SELECT root, '', concat(relreplident,
-        ARRAY(SELECT has_table_privilege(oid, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]))),
+        ARRAY(SELECT has_table_privilege(oid, unnest('{{SELECT,INSERT,UPDATE,DELETE}}'::text[]))),
         ARRAY(SELECT indkey::text FROM pg_index WHERE indrelid = tree.oid AND indisreplident),
         ARRAY(SELECT concat(pubupdate, pubdelete, pubviaroot, prqual, prattrs) FROM pg_publication AS p
             LEFT JOIN pg_publication_rel ON prpubid = p.oid AND prrelid = tree.oid
@@ -81,8 +86,11 @@ SELECT root::bigint, kind, md5(string_agg(DISTINCT item, ',')) FROM (
         WHEN tgparentid = 0 THEN tgname !~ '^dejima_' OR tgenabled = 'D'
         ELSE tgenabled <> (SELECT tgenabled FROM pg_trigger WHERE oid = t.tgparentid) END
 ) AS definitions GROUP BY root, kind
-UNION ALL SELECT root::bigint, 'a partition', oid::text FROM tree JOIN pg_class USING (oid)
+UNION ALL SELECT root::bigint, '{_PARTITION}', oid::text FROM tree JOIN pg_class USING (oid)
 WHERE relispartition
+UNION ALL SELECT root::bigint, '{_FILE}', concat_ws(' ', oid, relfilenode,
+    EXISTS (SELECT FROM pg_attribute AS a WHERE attrelid = oid AND attnum > 0 AND a.xmin = c.xmin))
+FROM tree JOIN pg_class AS c USING (oid)
 UNION ALL SELECT 0, 'function ' || proname, md5(concat(prosrc, prosqlbody)) FROM pg_proc
 WHERE proname = ANY (ARRAY(SELECT json_array_elements_text($3))::name[]) AND oid >= 16384"""
 """The table, the kind and the digest of each definition.
@@ -90,7 +98,6 @@ WHERE proname = ANY (ARRAY(SELECT json_array_elements_text($3))::name[]) AND oid
 The kind is empty for what can only make a write fail: plain indexes, checks, privileges and publications.
 """
 _OUTDATED_TRIGGERS_PROBLEM = "the peer replaces its triggers once its prepared transactions are decided"
-_PARTITION = "a partition"
 _PARTITION_SQL = """SELECT format('%s.%I', relnamespace::regnamespace, relname), pg_has_role(relowner,
     'USAGE'),
     has_table_privilege(oid, 'TRIGGER'), pg_relation_size(oid) = 0, pg_get_partition_constraintdef(oid)
@@ -137,12 +144,26 @@ class SchemaMonitor:
         self._sql = re.sub(
             r"\$(\d)", lambda match: quote_text(parameters[int(match[1]) - 1]), _DEFINITIONS_SQL
         )
-        self._definitions = set(connection.fetch_rows(self._sql))
+        self._file_numbers: dict[str, str] = {}
+        self._rewritten_oids: set[int] = set()
+        """The tables whose values ALTER TABLE has computed again, even if their definitions are equal."""
+        self._definitions = self._fetch_definitions(connection)
         self._trigger_calls = [row[0] for row in connection.fetch_rows(_TRIGGER_FUNCTIONS_SQL, parameters[0])]
         self._version: object = None
         self.sentinel_sql = self._build_sentinel_sql()
         """Sends `PLANNING_NOTICE` when the server plans it, which it does again after any change of a
         table or function that it names. Otherwise it does nothing, and it locks no table."""
+
+    def _fetch_definitions(self, connection: Connection) -> set[Row]:
+        """Also update `_rewritten_oids`. VACUUM FULL replaces a table's file too, but alters no column."""
+        rows, old_numbers = connection.fetch_rows(self._sql), self._file_numbers
+        self._file_numbers = {}
+        for root, _, item in (row for row in rows if row[1] == _FILE):
+            oid, number, has_altered_column = item.split()
+            self._file_numbers[oid] = number
+            if has_altered_column == "t" and old_numbers.get(oid, number) != number:
+                self._rewritten_oids.add(root)
+        return {row for row in rows if row[1] != _FILE}
 
     def _build_sentinel_sql(self) -> str:
         partitions = sorted(oid for _, kind, oid in self._definitions if kind == _PARTITION)
@@ -179,7 +200,7 @@ class SchemaMonitor:
     def check_schema(self, connection: Connection) -> None:
         """Update `problem` and `tables_with_new_checks`. No transaction may be open."""
         notice_count = self.notice_count
-        definitions = set(connection.fetch_rows(self._sql))
+        definitions = self._fetch_definitions(connection)
         changes = []
         for definition in sorted(definitions ^ self._definitions):
             oid, kind, _ = definition
@@ -196,6 +217,9 @@ class SchemaMonitor:
         if not self.has_unlogged_partitions:
             self.partition_problem = ""
         remedy = "undo that or restart the peer"
+        if self._rewritten_oids:
+            changes.append(f"the values of table {self._tables[min(self._rewritten_oids)].name}")
+            remedy = "restart the peer"
         self.problem = self._trigger_problem or (
             f"another connection changed {changes[0]}: {remedy}" if changes else self.partition_problem
         )

@@ -2,15 +2,28 @@
 
 import re
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from dejima.engine.backend import RowLayout
 from dejima.sql.catalog import Column, ForeignKey, Index, Table, Trigger
 from dejima.sql.text import quote_text
+from dejima.sql.tokens import split_tokens
 
 _ACTIONS = {"a": "NO ACTION", "r": "RESTRICT", "c": "CASCADE", "n": "SET NULL", "d": "SET DEFAULT"}
 _ENUMERATION_PATTERN = re.compile(r"\(+(\w+|\"[^\"]+\")\)?(?:::text)? = ANY \(+ARRAY\[([^\]]*)\][):\w\[\]]*")
 _STRING_CAST_PATTERN = re.compile(r"('(?:[^']|'')*')::[\w .\"]+")
+_DESCENDING_BIT, _NULLS_FIRST_BIT = 1, 2
+"""The bits of `pg_index.indoption`."""
+
+
+class IndexOrder(NamedTuple):
+    """The SQL that a query needs to use one column of a B-tree."""
+
+    collate_clause: str
+    less_or_equal: str
+    equal: str
+    greater_or_equal: str
+    sort_clause: str
 
 
 class StoredTable:
@@ -23,6 +36,7 @@ class StoredTable:
         triggers: Sequence[Trigger],
         names_by_oid: Mapping[int, str],
         *,
+        partition_keys: Sequence[Any] = (),
         has_time_zone_check: bool = False,
         has_local_time_check: bool = False,
     ) -> None:
@@ -32,6 +46,12 @@ class StoredTable:
         self.relation_name: str = relation.relname
         self.sql_name: str = relation.sql_name
         self.is_partitioned: bool = relation.relkind == "p"
+        self.partition_columns = sorted({name for key in partition_keys for name in key.columns if name})
+        """Of all levels."""
+        self.partition_expressions = [
+            sql for key in partition_keys if key.expressions_sql for sql in _split_list(key.expressions_sql)
+        ]
+        self.has_composite_partition_key = any(len(key.columns) > 1 for key in partition_keys)
         self.columns = {column.attname: column for column in columns}
         self.constraints = constraints
         self.has_time_zone_check = has_time_zone_check
@@ -39,7 +59,7 @@ class StoredTable:
         self.sequences: list[str] = [column.sequence_name for column in columns if column.sequence_name]
         """The image of an inserted row ends with the last value of each. Other images have None there."""
         self.has_deferrable_index = not all(index.indimmediate for index in indexes)
-        required = {column.attname for column in columns if column.attnotnull}
+        required = {column.attname for column in columns if column.is_required}
         self.definition = Table(
             self.name,
             tuple(map(_describe_column, columns)),
@@ -56,15 +76,41 @@ class StoredTable:
             ),
         )
         keys = (
-            tuple(index.columns)
+            index
             for index in indexes
             if index.indisunique
             and index.indimmediate
             and not index.where_sql
             and required >= {*index.columns}
         )
+        key = next(keys, None)
+        self.identity_orders = [_describe_order(**each) for each in key.orders] if key else []
+        """For each column of `layout.identity`. None if its index is no B-tree."""
         hidden_columns = (f"dejima sequence {index}" for index in range(len(self.sequences)))
-        self.layout = RowLayout((*self.columns, *hidden_columns), next(keys, ()))
+        self.layout = RowLayout((*self.columns, *hidden_columns), tuple(key.columns) if key else ())
+
+
+def _describe_order(operators: list[str] | None, options: int, collation: str | None) -> IndexOrder | None:
+    """`operators` are in the order of the B-tree's strategy numbers."""
+    if not operators:
+        return None
+    less, less_or_equal, equal, greater_or_equal, greater = operators
+    direction = greater if options & _DESCENDING_BIT else less
+    sort_clause = f" USING {direction} NULLS {'FIRST' if options & _NULLS_FIRST_BIT else 'LAST'}"
+    collate_clause = f" COLLATE {collation}" if collation else ""
+    return IndexOrder(collate_clause, less_or_equal, equal, greater_or_equal, sort_clause)
+
+
+def _split_list(sql: str) -> list[str]:
+    """Return the comma-separated expressions of `sql`."""
+    items, depth = [""], 0
+    for token in split_tokens(sql, "postgres"):
+        depth += (token in ("(", "[")) - (token in (")", "]"))
+        if token == "," and not depth:
+            items.append("")
+        else:
+            items[-1] += token
+    return items
 
 
 def _describe_column(row: Any) -> Column:
@@ -72,7 +118,7 @@ def _describe_column(row: Any) -> Column:
     return Column(
         row.attname,
         row.declared_type,
-        is_nullable=not row.attnotnull,
+        is_nullable=not row.is_required,
         default_sql=None if row.is_generated else default_sql,
         is_generated=row.is_generated,
         collation=row.collation_name,

@@ -31,9 +31,12 @@ SELECT oid::regclass::text, pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_
 FROM pg_class WHERE relkind = 'r' AND oid >= 16384 AND (
     pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) > 0 OR age(xmin) <= 0)
 """
-_FOREIGN_KEY_QUERIES_SQL = """WITH written AS (
+_WITH_WRITTEN = """WITH written AS (
     SELECT oid FROM unnest(%(oids)s::oid[]) AS oid
-    UNION SELECT relid FROM unnest(%(oids)s::oid[]) AS oid, pg_partition_ancestors(oid))
+    UNION SELECT relid FROM unnest(%(oids)s::oid[]) AS oid, pg_partition_ancestors(oid))"""
+_IS_AFFECTED_FOREIGN_KEY = """contype = 'f' AND convalidated AND conparentid = 0
+    AND (conrelid IN (TABLE written) OR confrelid IN (TABLE written))"""
+_FOREIGN_KEY_QUERIES_SQL = f"""{_WITH_WRITTEN}
 SELECT conrelid::regclass::text,
     format('SELECT FROM %%s %%s AS child WHERE num_nonnulls(%%s) >= %%s
         AND NOT EXISTS (SELECT FROM %%s %%s AS parent WHERE %%s) LIMIT 1',
@@ -49,11 +52,15 @@ JOIN pg_class AS parent ON parent.oid = confrelid, LATERAL (
     JOIN pg_attribute AS c ON (c.attrelid, c.attnum) = (conrelid, child_number)
     JOIN pg_attribute AS p ON (p.attrelid, p.attnum) = (confrelid, parent_number)
     JOIN pg_operator ON pg_operator.oid = operator) AS comparison
-WHERE contype = 'f' AND convalidated AND conparentid = 0
-    AND (conrelid IN (TABLE written) OR confrelid IN (TABLE written))"""
-_REINDEX_COMMANDS_SQL = """SELECT 'REINDEX INDEX ' || conindid::regclass FROM pg_constraint
-WHERE contype IN ('p', 'u', 'x') AND condeferrable AND conrelid = ANY (%(oids)s::oid[])"""
-"""A rebuilt index tests its deferrable constraint."""
+WHERE {_IS_AFFECTED_FOREIGN_KEY}"""
+_VALIDATION_COMMANDS_SQL = f"""{_WITH_WRITTEN}
+SELECT 'REINDEX INDEX ' || conindid::regclass FROM pg_constraint
+WHERE contype IN ('p', 'u', 'x') AND condeferrable AND conrelid = ANY (%(oids)s::oid[])
+UNION ALL SELECT format('SAVEPOINT validation; ALTER TABLE %%s ADD %%s; ROLLBACK TO validation',
+    conrelid::regclass, pg_get_constraintdef(oid))
+FROM pg_constraint JOIN pg_index ON indexrelid = conindid AND indisexclusion
+WHERE {_IS_AFFECTED_FOREIGN_KEY}"""
+"""A rebuilt index tests its deferrable constraint, and a second copy tests a foreign key with PERIOD."""
 _ROOTS_SQL = """SELECT oid, coalesce(pg_partition_root(oid)::oid, oid) FROM pg_class
 WHERE oid >= 16384 AND relkind IN ('p', 'r')"""
 _TABLE_NAMES_SQL = "SELECT oid, oid::regclass::text AS name FROM pg_class WHERE oid = ANY (%s::oid[])"
@@ -187,7 +194,7 @@ def _check_constraints(session: Session, written_oids: list[int]) -> None:
     for table, query in session.execute(_FOREIGN_KEY_QUERIES_SQL, {"oids": written_oids}):
         if session.execute(query).rowcount:
             raise DejimaError(f"it would violate a foreign key of table {table}")
-    for (command,) in session.execute(_REINDEX_COMMANDS_SQL, {"oids": written_oids}):
+    for (command,) in session.execute(_VALIDATION_COMMANDS_SQL, {"oids": written_oids}):
         session.execute(command)
 
 

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import psycopg
 
-from dejima.backends.postgresql.catalog.queries import CLOCK_PATTERN, OWN_SCHEMA
+from dejima.backends.postgresql.catalog.queries import CLOCK_PATTERN, OWN_SCHEMA, build_enforcement_test
 from dejima.backends.postgresql.catalog.schema import MemberSchema
 from dejima.backends.postgresql.catalog.tables import StoredTable
 from dejima.backends.postgresql.connection import Session
@@ -41,6 +41,8 @@ REPLAY_SETTINGS = {"session_replication_role": "replica", REPLAY_FLAG: "on"}
 """With them, a write fires no trigger and is not captured."""
 CONFIRMATION_SQL = f"SELECT {OWN_SCHEMA}.dejima_confirm_rows($1, $2)"
 """Its parameters are `CONFIRMATION_SECRET` and a list of qualified trigger names."""
+EXECUTE_FUNCTION = f"{OWN_SCHEMA}.dejima_execute"
+"""Plans its first argument and runs it, with the second as `$1`."""
 CONFIRMATION_SECRET = secrets.token_hex(16).encode()
 
 _MAX_DEFERRAL_COUNT = 32
@@ -90,7 +92,8 @@ BEGIN
         SELECT conname, relname, pg_get_expr(conbin, conrelid) AS condition, query
         FROM pg_catalog.pg_class AS c, (
             SELECT conname, conbin, conrelid, 'SELECT ($1).*, $2 AS tableoid' AS query
-            FROM pg_catalog.pg_constraint WHERE conrelid = relation AND contype = 'c' AND 0 <> ALL (conkey)
+            FROM pg_catalog.pg_constraint AS k WHERE conrelid = relation AND contype = 'c'
+                AND 0 <> ALL (conkey) AND {build_enforcement_test("k")}
             UNION ALL SELECT conname, conbin, conrelid, query
             FROM part JOIN pg_catalog.pg_constraint ON contypid = nullif(type_oid, 0) AND contype = 'c'
         ) AS checks WHERE c.oid = relation
@@ -323,6 +326,7 @@ def create_functions(session: Session, schema: MemberSchema, peer: str) -> None:
                 WHERE pg_has_role(session_user, current_user, 'MEMBER') AND seqrelid = coalesce(
                     to_regclass(name)::oid, ({quote_text(json.dumps(sequence_oids))}::jsonb ->> name)::oid));
         END""",
+        f"{EXECUTE_FUNCTION}(sql text, argument jsonb) RETURNS void": "BEGIN EXECUTE sql USING argument; END",
         f"{OWN_SCHEMA}.dejima_report_planning() RETURNS boolean IMMUTABLE": f"""BEGIN
             IF {_IS_NOT_REPLAY} THEN
                 RAISE INFO USING ERRCODE = '{PLANNING_NOTICE.decode()}';

@@ -20,7 +20,7 @@ SESSION_FUNCTION_PATTERN = re.compile(
     r"currval|lastval|setval|setseed|set_config|current_query|txid_status|pg_(sleep.*|(try_)?advisory_.*|notif.*"
     r"|stat_get_.*|stat_clear_snapshot|is_in_recovery|blocking_pids|lock_status|xact_.*|prepared_xact|last_.*"
     r"|current_wal_.*|export_snapshot|partition_.*"
-    r"|sequence_last_value|jit_available|.*collation_actual_version)"
+    r"|sequence_last_value|get_sequence_data|jit_available|.*collation_actual_version)"
 )
 """The volatile built-in functions that affect nothing but their own session, its locks or a sequence."""
 

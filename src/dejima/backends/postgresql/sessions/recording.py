@@ -136,7 +136,7 @@ BEGIN
     INTO drop_checks, add_checks
     FROM pg_constraint JOIN (SELECT $1 UNION SELECT pg_partition_ancestors($1)) AS owners (owner)
         ON conrelid = owner
-    WHERE contype = 'c' AND NOT convalidated AND coninhcount = 0;
+    WHERE contype IN ('c', 'n') AND NOT convalidated AND coninhcount = 0;
     INSERT INTO {NAME} (text, target) VALUES (format({_COPY_TEMPLATE},
         $1, digest, is_forced, images, drop_checks, '(' || columns || ')', columns, add_checks), $1);
 END $procedure$"""
