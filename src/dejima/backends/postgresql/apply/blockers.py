@@ -3,10 +3,11 @@
 import logging
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager
 
-from dejima.backends.postgresql.connection import Connection
+from dejima.backends.postgresql.connection import Connection, build_settings_call
 from dejima.backends.postgresql.errors import describe_cause
+from dejima.backends.postgresql.lock_timeouts import is_lock_timeout
 from dejima.errors import StorageError
 
 MAX_APPLY_DELAY_SECONDS = 0.25
@@ -21,6 +22,12 @@ FROM pg_locks JOIN pg_stat_activity USING (pid)
 WHERE datname = current_database() AND usename IS NOT NULL AND locktype = 'relation'
     AND mode NOT IN ('AccessShareLock', 'ShareUpdateExclusiveLock', 'SIReadLock')
     AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname ~ '^dejima_')"""
+_AWAIT_VACUUM_SQL = """SELECT pg_relation_size(relation)
+FROM pg_locks JOIN pg_stat_progress_vacuum USING (pid)
+WHERE datname = current_database() AND locktype = 'relation' AND mode = 'AccessExclusiveLock' AND granted"""
+"""Requests a lock on each table that VACUUM is truncating."""
+_VACUUM_TIMEOUT_CALL = build_settings_call({"lock_timeout": "100ms"}, is_local=True)
+"""VACUUM looks for waiters every 20 ms, and so misses the shorter wait of a trial."""
 
 logger = logging.getLogger(__name__)
 
@@ -62,13 +69,18 @@ class LockClassifier:
     def __init__(self, use_connection: Callable[[], AbstractContextManager[Connection]]) -> None:
         self._use_connection = use_connection
         self._expiry_time = 0.0
-        self._are_own = False
+        self._are_transient = False
 
     def are_locks_own(self) -> bool:
-        """Return whether the peer has an open write, and no other role has a lock that blocks one."""
+        """Return whether only the peer's own writes block a write, or VACUUM does, which then yields."""
         if time.monotonic() >= self._expiry_time:
-            self._expiry_time, rows = time.monotonic() + _CLASSIFICATION_SECONDS, []
-            with suppress(StorageError), self._use_connection() as connection:
-                rows = connection.fetch_rows(_HOLDERS_SQL)
-            self._are_own = rows == [(True,)]
-        return self._are_own
+            self._expiry_time = time.monotonic() + _CLASSIFICATION_SECONDS
+            try:
+                with self._use_connection() as connection:
+                    vacuum_call = connection.bind_values(_AWAIT_VACUUM_SQL)
+                    connection.queue.append(_VACUUM_TIMEOUT_CALL)
+                    has_waited = bool(connection.execute_command(*vacuum_call)[0])
+                    self._are_transient = has_waited or connection.fetch_rows(_HOLDERS_SQL) == [(True,)]
+            except StorageError as error:
+                self._are_transient = is_lock_timeout(error)
+        return self._are_transient
