@@ -9,14 +9,17 @@ from types import SimpleNamespace
 
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from dejima.model.transactions import Status
 from dejima.verification.bench.benchmarks import create_workload
 from dejima.verification.bench.connections import CONNECT_TIMEOUT_SECONDS, MIN_SPARE_COUNT, ConnectionPool
-from dejima.verification.bench.generator import record_shard
+from dejima.verification.bench.generator import DRAIN_TIMEOUT_SECONDS, record_shard
 from dejima.verification.bench.history import read_history
 from dejima.verification.bench.parameters import ChainParameters, GimletParameters, Load
+from dejima.verification.bench.responses import Response
 from dejima.verification.bench.sql_sessions import SessionPool
+from dejima.verification.bench.verification import check_outcome
 from dejima.verification.bench.workload import Shard
 
 COMMITTED = b'{"status": "committed", "results": [{"rows": [[1, 2]]}]}'
@@ -144,6 +147,44 @@ def test_arrivals_without_a_free_vehicle_keep_their_stream_and_their_scheduled_t
     assert counts["off_duty"] + counts["on_duty"] == pytest.approx(1.5 * 250, rel=0.15)
     assert counts["book"] / ride_count == pytest.approx(1 / 3.8, abs=0.03)
     assert history.summaries[0].blocked_arrival_count > 3000
+
+
+def drain_backlog(directory, monkeypatch, is_in_pool, lost_count=0):
+    """Answer about 10 interactive writes 20 virtual seconds apart, except the last `lost_count`."""
+    clock, replies = SimpleNamespace(now=0.0), []
+    virtual_time = SimpleNamespace(monotonic=lambda: clock.now, time=lambda: 1.0, process_time=lambda: 0.0)
+    monkeypatch.setattr("dejima.verification.bench.generator.time", virtual_time)
+    load, shard = Load(rate=10, duration_seconds=1, warmup_seconds=0), Shard(0, 1)
+    workload = create_workload(ChainParameters(row_count=10), shard, seed=1)
+    operation = replace(workload.create_operation(0, 0.0), uses_sql_port=True)
+    monkeypatch.setattr(workload, "create_operation", lambda *_: operation)
+
+    def create_cleanup_operation():
+        """The generator calls this once in each pass of its drain."""
+        clock.now += 20
+        if len(replies) > lost_count:
+            replies.pop()(Response(pool_wait_seconds=clock.now * is_in_pool))
+
+    monkeypatch.setattr(workload, "create_cleanup_operation", create_cleanup_operation)
+    pools = {operation.route[0]: SimpleNamespace(start_operation=lambda *call: replies.append(call[-1]))}
+    uvloop.run(record_shard(directory, workload, {}, load, shard, 0.0, session_pools=pools))
+    assert clock.now > 2 * DRAIN_TIMEOUT_SECONDS
+    return [message for sample in read_history(directory).read_samples() for message in check_outcome(sample)]
+
+
+def test_backlog_in_the_own_pool_may_outlast_the_drain_timeout(tmp_path, monkeypatch):
+    assert drain_backlog(tmp_path, monkeypatch, is_in_pool=True) == []
+
+
+def test_write_that_its_peer_never_answers_is_a_violation_after_a_backlog(tmp_path, monkeypatch):
+    [violation] = drain_backlog(tmp_path, monkeypatch, is_in_pool=True, lost_count=1)
+    assert "never got a final outcome" in violation
+
+
+def test_write_that_waits_at_its_peer_beyond_the_drain_timeout_is_a_violation(tmp_path, monkeypatch):
+    violations = drain_backlog(tmp_path, monkeypatch, is_in_pool=False)
+    assert violations
+    assert all("after the drain timeout" in violation for violation in violations)
 
 
 def test_closed_session_pool_starts_no_task():

@@ -20,6 +20,8 @@ def test_usage_of_a_peer_includes_its_child_processes_and_its_mirror(tmp_path, s
 
     usage = sample.processes["a"]
     assert usage.cpu_seconds > min_cpu_seconds
+    assert usage.main_thread_seconds > 0
+    assert 0 < usage.worker_seconds <= usage.cpu_seconds - usage.main_thread_seconds + 0.03
     assert usage.resident_bytes > min_resident_bytes
     log_files = list(cluster.directory.glob(".run/*/a/log/*"))
     assert {file.parts[-4] for file in log_files} == {"data", "mirrors"}

@@ -129,6 +129,8 @@ class LoadGenerator:
         self._blocked_arrivals: dict[Stream, deque[tuple[float, int]]] = {}
         """The scheduled time and the client index of each arrival that waits for its stream."""
         self._blocked_arrival_count = 0
+        self._progress_time = -math.inf
+        """When an arrival last got its outcome, or a write of the cleanup last committed."""
 
     async def run_load(self, start_time: float, controller: Controller | None) -> ShardSummary:
         """Begin the warm-up at the Unix time `start_time`, and record every sample."""
@@ -194,8 +196,15 @@ class LoadGenerator:
         await asyncio.sleep(deadline - self._get_time())
 
     async def _drain_requests(self) -> None:
-        """Wait for the open requests, and run the workload's cleanup, which is not measured."""
-        while self._get_time() < self._load.duration_seconds + DRAIN_TIMEOUT_SECONDS:
+        """Wait for the open requests, and run the workload's cleanup, which is not measured.
+
+        After an overload, requests can wait for minutes in this process's own pools, so progress restarts the
+        timeout. An audited load keeps a fixed one, which limits the recovery from its faults.
+        """
+        while True:
+            progress_time = -math.inf if self._load.is_audited else self._progress_time
+            if self._get_time() >= max(self._load.duration_seconds, progress_time) + DRAIN_TIMEOUT_SECONDS:
+                return
             await asyncio.sleep(RETRY_DELAY_SECONDS)
             while len(self._open_requests) < CLEANUP_CONCURRENCY and (
                 operation := self._workload.create_cleanup_operation()
@@ -297,6 +306,11 @@ class LoadGenerator:
         if self._load.retries_refusals and self._schedule_retry(request, response.status, now):
             return
         sample.status, sample.finished_time = response.status, now
+        if now > (end_time := self._load.duration_seconds):
+            start_time = max(end_time, sample.sent_time + sample.pool_wait_seconds)
+            sample.is_overdue = now > start_time + DRAIN_TIMEOUT_SECONDS
+            if response.status is Status.COMMITTED or sample.scheduled_time < end_time:
+                self._progress_time = now
         if response.status is not Status.COMMITTED:
             self._handle_refusal(request, response, now)
         elif sample.latency_class is LatencyClass.READ:

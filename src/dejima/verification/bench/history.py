@@ -48,6 +48,8 @@ class Sample(Struct, array_like=True, gc=False):
     """How often the peer answered `pending`."""
     type_suffix: str = ""
     """That of `Operation`."""
+    is_overdue: bool = False
+    """Whether its peer, after the load, took longer than the generator's drain timeout for the outcome."""
 
 
 class ShardSummary(Struct):

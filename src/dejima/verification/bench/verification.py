@@ -62,6 +62,8 @@ def check_outcome(sample: Sample) -> Iterator[str]:
             yield f"{sample.origin}: a read of the existing row {sample.parameters} did not return one row"
     elif sample.status is Status.PENDING:
         yield f"{sample.origin}: {sample.kind} {sample.parameters} never got a final outcome"
+    elif sample.is_overdue:
+        yield f"{sample.origin}: {sample.kind} {sample.parameters} got its outcome after the drain timeout"
 
 
 def compare_rows(label: str, actual: Rows, expected: Rows) -> Iterator[str]:
