@@ -15,12 +15,17 @@ that were 5 ms apart. A kernel without netem cannot delay packets.
 
 ## Measurements
 
-Both with `--round-trip-ms 5` on 8 cores. Lateness is the time from a chunk's due time to its `send`.
+All with `--round-trip-ms 5` on 8 cores. Lateness is the time from a chunk's due time to its `send`.
 
 | Run | Cores busy | Lateness p50, p99 | Proxy's CPU time |
 |---|---|---|---|
 | `chain --clients 1` | 8% | 0.11, 0.15 ms | 0.06 cores |
+| `gimlet`, 76 nodes, 200/s | 59% | 0.10, 3.3 ms | 85 µs per chunk, 16% of the nodes' |
 | `gimlet`, 76 nodes, 1,000/s | 99.7% | 22, 121 ms | 18 µs per chunk, 9% of the nodes' |
+
+At a low rate, each chunk wakes its process twice: to read it and to send it. Reading only when a timer is due would save one
+wakeup. It was not built, because TCP merges the segments that wait in a socket and keeps only the last timestamp, which would
+hide a delay from the lateness.
 
 On a saturated machine the proxy waits for a core as the nodes do, so each hop is scheduled twice. The report prints the lateness
 so that such a run is not mistaken for one with 5 ms.
