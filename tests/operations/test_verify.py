@@ -1,7 +1,10 @@
 """`dejima verify` from one member, while the others write."""
 
+import asyncio
+from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
@@ -9,7 +12,11 @@ import pytest
 from dejima.config.model import ColumnType, SharedTable
 from dejima.engine.copies import range_digests as ranges
 from dejima.engine.copies.comparison import compare_scans
+from dejima.engine.copies.scans import ScanPriority
+from dejima.protocol.messages import SummaryRequest, VerifyRequest, VerifyState
+from dejima.server.verification import responder
 from dejima.server.verification.responder import MAX_SESSION_COUNT
+from dejima.server.verification.verifier import Verifier
 from tests.support.alliances import create_item_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.load import submit_continuously
@@ -117,3 +124,47 @@ def test_member_of_more_groups_than_scanners_is_verified_from_all_sides_under_wr
     assert [table["table"] for table in reports[0]["tables"]] == [f"a{name}_item" for name in neighbors]
     children = psutil.Process(cluster.manifest.peers["a"].pid).children()
     assert 1 < len(children) <= MAX_SESSION_COUNT
+
+
+def test_member_runs_one_background_scan_at_a_time_and_then_pauses(monkeypatch):
+    replies, clock, priorities = [], [0.0], []
+
+    async def summarize_views(scans, priority):
+        priorities.append(priority)
+        clock[0] += 30
+        return [ranges.RangeSummary(0, {}, [])]
+
+    monkeypatch.setattr(responder, "monotonic", lambda: clock[0])
+    monkeypatch.setattr(
+        responder, "Scanner", lambda: AsyncMock(summarize_views=summarize_views, close=Mock())
+    )
+    peer, driver, database = Mock(), Mock(poll_listeners=[]), Mock(position=0)
+    peer.barrier.inbox = deque()
+    peer.barrier.send_message = lambda _, reply: replies.append(reply)
+    database.adapter.describe_shared_table.return_value = ("", None)
+
+    async def send_request(session, sequence, **fields):
+        peer.barrier.inbox.append(("a", VerifyRequest("ab", session, sequence, **fields)))
+        driver.poll_listeners[0]()
+        for _ in range(20):
+            await asyncio.sleep(0)
+        return replies[-1].state
+
+    async def run_sessions():
+        Verifier(Mock(), database, peer, driver)
+        tables = [SummaryRequest("ab", 0, False, "item", ranges.KeyRanges())]
+        assert await send_request(1, 1, is_background=True) is VerifyState.DONE
+        assert await send_request(2, 1, is_background=True) is VerifyState.RUNNING
+        assert await send_request(3, 1) is VerifyState.DONE
+        await send_request(1, 2, tables=tables, is_background=True)
+        await send_request(1, 3, is_last=True)
+        clock[0] += 29
+        assert await send_request(2, 1, is_background=True) is VerifyState.RUNNING
+        clock[0] += 2
+        assert await send_request(2, 1, is_background=True) is VerifyState.DONE
+        await send_request(3, 2, tables=tables)
+        database.position += 1
+        await send_request(3, 3, tables=tables)
+
+    asyncio.run(run_sessions())
+    assert priorities == [ScanPriority.LOW, ScanPriority.HIGH, ScanPriority.NORMAL]

@@ -229,8 +229,10 @@ class RunningPeer:
             self._call_peer(self._peer.submit_server_check)
             await asyncio.sleep(DATABASE_CHECK_SECONDS)
 
-    async def verify_groups(self, groups: dict[str, Group]) -> list[TableReport]:
-        return await self._verifier.verify_groups(groups)
+    async def verify_groups(
+        self, groups: dict[str, Group], *, is_background: bool = False
+    ) -> list[TableReport]:
+        return await self._verifier.verify_groups(groups, is_background=is_background)
 
     def add_commit_listener(self, listener: Callable[[], None]) -> None:
         self._commit_listeners.append(listener)

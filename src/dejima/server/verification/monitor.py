@@ -24,6 +24,7 @@ from dejima.server.verification.stop_stamps import StopStamp
 
 PAUSE_FACTOR = 50
 """After a comparison, the monitor pauses this many times as long as the comparison took."""
+MAX_PAUSE_SECONDS = 3600.0
 RESTART_DELAY_SECONDS = 60.0
 """A restarted peer first works off its backlog, unless it knows that its database has changed."""
 _FREE_SECONDS = 2.0
@@ -76,7 +77,7 @@ class CopyMonitor:
             if self._service.is_ready():
                 await self._compare_due_groups()
             free_seconds += DATABASE_CHECK_SECONDS / PAUSE_FACTOR - (time.monotonic() - start_time)
-            await self._pause_comparisons(-PAUSE_FACTOR * min(free_seconds, 0))
+            await self._pause_comparisons(min(-PAUSE_FACTOR * min(free_seconds, 0), MAX_PAUSE_SECONDS))
             free_seconds = min(max(free_seconds, 0), _FREE_SECONDS)
 
     async def _pause_comparisons(self, pause_seconds: float) -> None:
@@ -124,7 +125,8 @@ class CopyMonitor:
 
     async def _compare_group(self, name: str, group: Group) -> bool:
         """Stop or resume the group `name` as its copies require. Return False if they are still unknown."""
-        reports = await self._service.verify_groups({name: group})
+        is_background = name not in self._unverified_groups
+        reports = await self._service.verify_groups({name: group}, is_background=is_background)
         tables = [report.table for report in reports if report.differences]
         if not tables and any(report.error for report in reports):
             return False
