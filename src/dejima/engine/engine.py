@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 from dejima.config.model import Alliance, PeerConfig, Retention, SharedTable
+from dejima.engine.absent_members import names_absent_members
 from dejima.engine.backend import Backend, SupportsSerialChunks, SupportsSpilling
 from dejima.engine.chunks.encoding import ChunkList, PackedEffects, iterate_operations
 from dejima.engine.chunks.final_changes import FinalChangeAnalysis
@@ -143,6 +144,11 @@ class Engine:
 
     def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
         return has_ordered_claim(steps, self._runner.views, self._executor)
+
+    def reads_absent_members(self) -> bool:
+        catalog = self._backend.catalog
+        triggers = [table.triggers for table in catalog.tables.values()]
+        return names_absent_members(repr((self._config.shares, triggers, list(catalog.views.values()))))
 
     def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
         return is_valid_on_base(self._executor.planner, trial, base)

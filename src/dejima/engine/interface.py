@@ -126,6 +126,14 @@ class Refused(Struct, gc=False):
 StepResult = Accepted | Refused
 
 
+class SkippedRows(Struct, frozen=True, gc=False):
+    """The rows of absent members. A putback's claim with SKIP LOCKED takes one only if it finds no other."""
+
+    keys: frozenset[LockKey]
+    groups: frozenset[str]
+    """Every row that a view of these groups shows under the row's own key."""
+
+
 class TrialRequest(Struct, gc=False):
     steps: Sequence[Step]
     base: Sequence[Any] = ()
@@ -140,6 +148,7 @@ class TrialRequest(Struct, gc=False):
     """Whether the trial may have `assumed_rows`."""
     claimed_keys: Collection[LockKey] = ()
     """Those of the attempt's last valid trial. A claim with ORDER BY prefers only these rows."""
+    skipped_rows: SkippedRows | None = None
 
 
 class Trial(Struct, gc=False):
@@ -156,6 +165,8 @@ class Trial(Struct, gc=False):
     """It changes a row in a range that has ordered claims, on top of which it is probably valid."""
     claimed_keys: Collection[LockKey] = ()
     """The rows that its claims with SKIP LOCKED have taken."""
+    skippable_keys: Collection[LockKey] = ()
+    """Those that putbacks have claimed outside `skipped_rows`, and could replace with other rows."""
 
     @property
     def operations(self) -> Operations:
@@ -385,6 +396,12 @@ class Database(CommitStore, Protocol):
 
     def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
         """Guess whether a putback of `steps` has an ordered claim, without running SQL."""
+
+    def reads_absent_members(self) -> bool:
+        """Return whether a rule, trigger, function or view names `dejima_absent_member`. It runs no SQL."""
+
+    def store_absent_members(self, reasons: Mapping[str, str]) -> bool:
+        """Replace the rows of that table, and return whether they differed. It may raise `StorageError`."""
 
     def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
         """Return whether `trial`, which ran without the operations `base`, is also a trial on top of them."""

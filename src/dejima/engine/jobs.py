@@ -1,6 +1,6 @@
 """The database work that the protocol asks for. Jobs and their results are plain data."""
 
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Mapping, Sequence
 from typing import Any, Protocol, TypeVar
 
 from msgspec import Struct
@@ -108,6 +108,12 @@ class CheckServer(Struct, gc=False):
     """The caller will log that commit, unless another has been queued in the meantime."""
 
 
+class StoreAbsentMembers(Struct, gc=False):
+    """Result: that of `Database.store_absent_members`, or None if the database cannot be written now."""
+
+    reasons: Mapping[str, str]
+
+
 class LogPartitions(Struct, gc=False):
     """Result: the commit of `CheckServer`, why it cannot be created now, or "" if none is needed."""
 
@@ -164,6 +170,7 @@ Job = (
     | Apply
     | Sync
     | CheckServer
+    | StoreAbsentMembers
     | LogPartitions
     | ReserveKeys
     | ReserveTables
@@ -194,5 +201,7 @@ class LockEstimator(Protocol):
     def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet: ...
 
     def has_ordered_claim(self, steps: Sequence[Step]) -> bool: ...
+
+    def reads_absent_members(self) -> bool: ...
 
     def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool: ...

@@ -168,6 +168,9 @@ class ManagedDatabase:
                 self.on_schema_checked()
                 if job.logs_partitions:
                     return self._create_partition_commit()
+            case jobs.StoreAbsentMembers():
+                with suppress(StorageError):
+                    return self.adapter.store_absent_members(job.reasons)
             case jobs.LogPartitions():
                 return self._check_partitions()
             case jobs.CaptureStep() | jobs.RunLargeStep():
@@ -320,6 +323,9 @@ class ManagedDatabase:
 
     def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
         return self.adapter.has_ordered_claim(steps)
+
+    def reads_absent_members(self) -> bool:
+        return self.adapter.reads_absent_members()
 
     def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
         return self.adapter.is_valid_on_base(trial, base)

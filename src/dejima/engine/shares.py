@@ -7,6 +7,7 @@ from msgspec import structs
 
 from dejima.backends.sqlite.timestamp_formats import TimestampFormat, format_timestamps
 from dejima.config.model import Alliance, PeerConfig, Share, SharedTable
+from dejima.engine.absent_members import ABSENT_MEMBER_TABLE, ANALYZED_QUERY, names_absent_members
 from dejima.engine.backend import Backend
 from dejima.engine.refusals import UNIQUE_VIOLATION, StepError
 from dejima.engine.steps.execution import SqlExecutor
@@ -204,10 +205,16 @@ def compile_shares(
         return backend.fetch_rows(backend.prepare_rule(sql), {})
 
     member_catalog = structs.replace(backend.catalog, views=dict(backend.catalog.views))
+    backend.catalog.views[ABSENT_MEMBER_TABLE] = ANALYZED_QUERY
     compiled = []
     for share in config.shares:
         table = alliance.groups[share.group].tables[share.table]
         sql = get_view_sql(share, table, member_catalog, config.file)
+        if names_absent_members(sql):
+            cause = f"the view reads {ABSENT_MEMBER_TABLE}, whose changes no group is sent"
+            raise ConfigurationError(
+                config.file, _get_view_key(share), cause, "read it in a putback or a rule"
+            )
         try:
             plan = compile_view(sql, table, member_catalog, run_query, config.file, _get_view_key(share))
         except StepError as error:
@@ -241,6 +248,7 @@ def compile_shares(
             for check in view.reject_checks + view.preconditions
             if backend.origin_readers.intersection(split_words(check.statement.sql, backend.catalog.dialect))
         )
+        executor.claims.view_plans.append((share.group, table.key, plan))
     return views, executor
 
 

@@ -43,6 +43,8 @@ from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.key_digests import KeyDigester
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.membership.absence import AbsenceTracker
+from dejima.protocol.membership.absent_member_table import AbsentMemberTable
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.manager import Reconfiguration
@@ -141,9 +143,24 @@ class PeerAssembly:
         self._vouching = Vouching(
             roster, clock, outbox, detector, fencing, groups, apply_queue, attempts, recovered
         )
+        self._handlers: dict[str, _Handlers] = {}
+        """By sender, for the nodes that have sent a message."""
+        self._absent_members = AbsentMemberTable(clock, jobs, locks, runner, fencing, apply_queue)
+        self._absences = absences = AbsenceTracker(
+            roster,
+            clock,
+            outbox,
+            estimator,
+            detector,
+            links,
+            groups,
+            attempts,
+            self._absent_members,
+            self._handlers,
+        )
         hot_keys = HotKeys(roster, clock)
         steps = StepBuilder(roster, transactions)
-        trials = AttemptTrials(locks, runner, tracker, steps, history, estimator)
+        trials = AttemptTrials(locks, runner, tracker, steps, history, estimator, absences)
         self._transfer = transfer = DeltaTransfer(clock, outbox, random, detector, groups, attempts)
         chunk_trials = ChunkTrials(roster, jobs, history, locks, runner, tracker, transfer)
         speculator = Speculator(
@@ -202,6 +219,7 @@ class PeerAssembly:
             participant,
             delivery,
             round_grants,
+            absences,
         )
 
         retries = RetryTable(roster, clock, outbox, detector, locks, transactions, delivery)
@@ -279,8 +297,7 @@ class PeerAssembly:
         )
         self._is_checking_server = False
         self._unlogged_prepared_ids: list[str] = []
-        self._handlers = {name: self._create_peer_handlers()}
-        """By sender, for the nodes that have sent a message."""
+        self._handlers[name] = self._create_peer_handlers()
         self._witness_handlers = self._create_witness_handlers()
 
     def _create_peer_handlers(self) -> _Handlers:
@@ -301,6 +318,7 @@ class PeerAssembly:
             messages.Floor: self._order.handle_floor,
             messages.Decision: self._attempts.handle_decision,
             messages.Finished: self._attempts.handle_finished,
+            messages.Unavailable: self._absences.handle_unavailable,
             messages.Confirm: self._delivery.handle_confirm,
             messages.Query: self._coordinator.handle_query,
             messages.Recheck: self._participant.handle_recheck,

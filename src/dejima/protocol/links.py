@@ -66,7 +66,8 @@ class LinkMonitor:
         """To a majority of this peer's witnesses, if that is persistently slow."""
         self._own_lead_time = -math.inf
         self.has_database_problem: Callable[[], bool] = lambda: False
-        self._problem_times: dict[str, float] = {}
+        self.problem_times: dict[str, float] = {}
+        """When each node last reported a database problem, unless it has reported none since."""
         clock.add_timer(self._ping_watched, lambda: self._watched)
 
     def get_delay(self, node: str) -> float:
@@ -77,7 +78,7 @@ class LinkMonitor:
     def list_database_problems(self) -> list[str]:
         """Return the nodes whose latest, recent pong says that their database takes no writes."""
         min_time = self._clock.now - _PROBLEM_MEMORY_SECONDS
-        return sorted(node for node, pong_time in self._problem_times.items() if pong_time > min_time)
+        return sorted(node for node, pong_time in self.problem_times.items() if pong_time > min_time)
 
     def record_lead(self, seconds: float) -> None:
         """A vote for an attempt of this peer leads by `seconds`."""
@@ -128,9 +129,9 @@ class LinkMonitor:
 
     def handle_pong(self, node: str, pong: Pong) -> None:
         now, link = self._clock.now, self._watched.get(node)
-        self._problem_times.pop(node, None)
+        self.problem_times.pop(node, None)
         if pong.has_database_problem:
-            self._problem_times[node] = now
+            self.problem_times[node] = now
         if pong.send_time < self._clock.failover_end_time:
             return
         seconds = now - pong.send_time

@@ -64,6 +64,12 @@ class FailureDetector:
         """Let the next probes ping at once. An idle peer counts no ticks, so its gaps would never end."""
         self._next_probe_ticks.clear()
 
+    def ping_unprobed(self) -> None:
+        """Ping each unreachable node that no transaction waits for, so that its return is noticed."""
+        for node in self.list_unreachable() if self.unprobed else ():
+            if node not in self.probes:
+                self._outbox.send(node, Ping(self._clock.now))
+
     def probe_members(self, group_names: Iterable[str]) -> None:
         """Probe ahead of a write, so that the peers of a queue do not detect a failure one after another."""
         groups = self._roster.alliance.groups
@@ -95,6 +101,8 @@ class FailureDetector:
             self._round_trip_ticks[node] = (self._round_trip_ticks.get(node, sample) + sample) / 2
 
     def handle_connection_failure(self, node: str) -> None:
+        if node in self.unprobed and node not in self.probes:
+            return
         self.unreachable[node] = True
         tick = self._clock.tick
         self.probes.setdefault(node, _Probe(tick, tick))

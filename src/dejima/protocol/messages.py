@@ -64,6 +64,8 @@ class Header(_Message):
     """See `Commit.clock_offset_seconds`."""
     protocol_level: int = MIN_PROTOCOL_LEVEL
     """The coordinator's when the attempt began. It holds at every participant, also across a raise."""
+    retry_limit: int = 0
+    """How often a write may be repeated for an unavailable member. Peers that can avoid one set it."""
 
 
 class Delta(_Message, tag=1):
@@ -164,6 +166,8 @@ class Vote(_Message, tag=2):
     """The neighbors that would get what the sender withholds or defers."""
     partial_release_count: int = 0
     """How many `Proceed` messages with `receivers` the sender has received."""
+    retry_limit: int = 0
+    """That of the sender's `Header`."""
 
 
 class Decision(_Message, tag=3):
@@ -188,6 +192,13 @@ class Finished(_Message, tag=5):
     """The attempt aborted, or every participant has applied it."""
 
     number: int
+
+
+class Unavailable(_Message, tag=28):
+    """The attempt is about to abort because `member` is unavailable."""
+
+    number: int
+    member: str
 
 
 class Query(_Message, tag=6):
@@ -476,6 +487,7 @@ Message = (
     | Decision
     | Confirm
     | Finished
+    | Unavailable
     | Query
     | Wound
     | Blocking

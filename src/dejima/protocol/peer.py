@@ -46,7 +46,8 @@ class Peer(PeerAssembly):
     def install_files(self, files: Files, recovered: RecoveredState) -> Procedure[None]:
         """Compile the rules that are in effect. Raise `ConfigurationError` if that fails."""
         self._runner.on_partitions_changed = self.submit_server_check
-        return self.reconfiguration.install_at_start(files, recovered.installed)
+        yield from self.reconfiguration.install_at_start(files, recovered.installed)
+        yield from self._absent_members.write_at_start()
 
     def set_trial_concurrency(self, job_count: int) -> None:
         """Tell how many trial jobs the driver can run at once without slowing each other."""
@@ -149,6 +150,7 @@ class Peer(PeerAssembly):
             self._delivery.handle_trim_alarm()
         if self._clock.now >= self._vouching.heartbeat_time:
             self._vouching.send_heartbeats()
+            self._detector.ping_unprobed()
         if self._clock.run_timers():
             self._run_until_idle()
         while self._unlogged_prepared_ids and self._should_discard_unlogged():

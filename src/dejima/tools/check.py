@@ -18,7 +18,7 @@ from dejima.engine.shares import SharedView, get_sql_name
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.proofs.obligations import list_obligations
 from dejima.proofs.plans.advice import IndexAdvisor
-from dejima.proofs.plans.contention import list_contention_warnings
+from dejima.proofs.plans.contention import list_absence_warnings, list_contention_warnings
 from dejima.proofs.verdicts import Outcome, Verdict
 from dejima.rules.putbacks.effects import list_cascaded_deletions
 from dejima.sql.catalog import Catalog
@@ -126,6 +126,7 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
                 result.errors += list_trigger_errors(peer, view, database.executor.backend.catalog)
                 result.notes += [(note, label) for note in view.putback.notes]
                 warnings = advisor.list_warnings(view) + list_contention_warnings(view, database.executor)
+                warnings += list_absence_warnings(view, database.views.values(), database.executor)
                 warnings += _list_deletion_warnings(view, database)
                 warnings += list_origin_warnings(space.alliance, view)
                 result.warnings += [(warning, label) for warning in warnings]

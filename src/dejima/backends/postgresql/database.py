@@ -1,6 +1,6 @@
 """Opens a member's PostgreSQL database."""
 
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from itertools import chain
@@ -24,7 +24,7 @@ from dejima.backends.postgresql.connection import Connection, build_call
 from dejima.backends.postgresql.errors import ServerError, translate_error
 from dejima.backends.postgresql.lock_timeouts import execute_with_lock_timeout, is_lock_timeout
 from dejima.backends.postgresql.pinned_url import PinnedUrl
-from dejima.backends.postgresql.schema import installation
+from dejima.backends.postgresql.schema import absent_members, installation
 from dejima.backends.postgresql.sessions.database import SessionDatabase, build_ended_session_error
 from dejima.backends.postgresql.sessions.drawn_keys import DrawnKeyChecker, LockedTableError
 from dejima.backends.postgresql.sessions.host import SessionHost
@@ -89,6 +89,7 @@ class PostgresqlDatabase(Engine):
             super().__init__(self.backend, alliance, config)
             cleanup.pop_all()
         self.needs_sync = connection.fetch_rows("SELECT current_setting('synchronous_commit')") == [("off",)]
+        self._has_absent_member_readers = absent_members.has_absent_member_readers(connection)
         self.trial_connection_count = 1 if self._totals else MAX_CONNECTION_COUNT
         self.pool.auditor.lock_tables = self._executor.lock_tables
         self.pool.monitor.shared_tables = {
@@ -291,6 +292,14 @@ class PostgresqlDatabase(Engine):
             with suppress(StorageError):
                 return self.store.read_results(idempotency_keys, self.pool.use_connection)
         return [UNREADABLE_RESULT if self.store.may_have_result(key) else None for key in idempotency_keys]
+
+    def reads_absent_members(self) -> bool:
+        return self._has_absent_member_readers or super().reads_absent_members()
+
+    def store_absent_members(self, reasons: Mapping[str, str]) -> bool:
+        if problem := self.store.problem:
+            raise StorageError(problem)
+        return absent_members.store_absent_members(self.store.connection, reasons)
 
     def get_outside_version(self) -> str:
         return self.pool.monitor.get_outside_version()

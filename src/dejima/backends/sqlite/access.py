@@ -11,6 +11,7 @@ from msgspec import Struct
 from dejima.backends.sqlite.collations import remove_collations
 from dejima.backends.sqlite.parameters import order_parameters
 from dejima.backends.sqlite.schema import PROTOCOL_TABLES, list_virtual_tables
+from dejima.engine.absent_members import ABSENT_MEMBER_TABLE
 from dejima.engine.refusals import MAX_RESULT_BYTES, StepError
 from dejima.model.transactions import CHANGES_PARAMETER, Status
 from dejima.sql.tokens import Tokens, fold_name
@@ -109,8 +110,8 @@ class Inspector:
                 if tokens[index - 1] in ("from", "join", ",", "(", ".") and not is_function:
                     self._check_table(tokens.get_name(index))
 
-    def _check_table(self, table: str) -> None:
-        if _SYSTEM_TABLE_PATTERN.fullmatch(table):
+    def _check_table(self, table: str, *, is_write: bool = False) -> None:
+        if _SYSTEM_TABLE_PATTERN.fullmatch(table) and (is_write or table != ABSENT_MEMBER_TABLE):
             raise build_forbidden_error(f"table {table} is internal")
 
     def _compile_statement(self, sql: str) -> InspectedStatement:
@@ -158,7 +159,7 @@ class Inspector:
         table = fold_name(name or "")
         if action != apsw.SQLITE_READ and action not in _WRITE_ACTIONS:
             raise build_forbidden_error("only SELECT, INSERT, UPDATE and DELETE are allowed")
-        self._check_table(table)
+        self._check_table(table, is_write=action in _WRITE_ACTIONS)
         if table in self._virtual_tables and trigger in self._index_triggers:
             return apsw.SQLITE_OK
         if table in self._exempt_tables:

@@ -1,7 +1,7 @@
 """Opens a member's SQLite database."""
 
 import logging
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import count
@@ -128,6 +128,12 @@ class SqliteDatabase(Engine):
             return super().expire_rows(now, retention)
         except BlockedWriteError:
             return True
+
+    def store_absent_members(self, reasons: Mapping[str, str]) -> bool:
+        if self.sqlite_store.is_reserved:
+            raise BlockedWriteError("the write lock is reserved for a migration")
+        self._release_connection()
+        return self.sqlite_store.store_absent_members(reasons)
 
     def get_outside_version(self) -> str:
         return f"{self._sqlite.schema.version} {self._sqlite.outside_commit_count}"

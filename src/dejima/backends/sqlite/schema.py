@@ -8,11 +8,18 @@ from typing import Any
 import apsw
 from msgspec import Struct
 
+from dejima.engine.absent_members import ABSENT_MEMBER_TABLE
 from dejima.engine.backend import RowLayout
 from dejima.sql.catalog import Catalog, Column, ForeignKey, Index, Table, Trigger
 from dejima.sql.tokens import Tokens, fold_name
 
-PROTOCOL_TABLES = ("dejima_commits", "dejima_format", "dejima_metadata", "dejima_results")
+PROTOCOL_TABLES = (
+    ABSENT_MEMBER_TABLE,
+    "dejima_commits",
+    "dejima_format",
+    "dejima_metadata",
+    "dejima_results",
+)
 DEFINITIONS_SQL = """SELECT sql FROM sqlite_schema
 WHERE sql NOT NULL AND name NOT GLOB 'sqlite_*' AND name NOT GLOB 'dejima_*'
     AND tbl_name NOT IN (SELECT name FROM pragma_table_list WHERE type = 'shadow') ORDER BY rowid"""

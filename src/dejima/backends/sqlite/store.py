@@ -1,6 +1,6 @@
 """Applies commits, and stores the applied position, the change feed and idempotency results with them."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import Any
 from uuid import uuid4
@@ -20,6 +20,7 @@ from dejima.backends.sqlite.schema import read_tables, read_view_definitions
 from dejima.backends.sqlite.script_state import discard_script_state
 from dejima.backends.sqlite.wal_syncs import WalSyncer
 from dejima.config.model import Retention
+from dejima.engine.absent_members import ABSENT_MEMBER_TABLE
 from dejima.engine.commits.feed import add_feed_schema, encode_batch
 from dejima.engine.commits.metadata import FEED_SCHEMAS, INSTALLATION_ID, MIGRATION_RECORDS
 from dejima.engine.interface import Commit, Operations
@@ -52,7 +53,10 @@ CREATE TABLE IF NOT EXISTS dejima_commits (
 );
 CREATE TABLE IF NOT EXISTS dejima_results (
     id INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, stored_at REAL NOT NULL, result BLOB NOT NULL
-)"""
+);
+CREATE TABLE IF NOT EXISTS {ABSENT_MEMBER_TABLE} (
+    name TEXT PRIMARY KEY, reason TEXT NOT NULL
+) WITHOUT ROWID"""
 _METADATA_SQL = "CREATE TABLE IF NOT EXISTS dejima_metadata (name TEXT PRIMARY KEY, value BLOB NOT NULL)"
 _SET_METADATA_SQL = "INSERT OR REPLACE INTO dejima_metadata VALUES (?, ?)"
 _INSERT_BATCH_SQL = "INSERT INTO dejima_commits VALUES (?, ?, ?, ?, ?, ?)"
@@ -328,6 +332,20 @@ class SqliteStore:
                 self._execute(_SET_METADATA_SQL, (name, value))
         except apsw.Error as error:
             raise self._build_error(f"storing the metadata {name=}", error) from error
+
+    def store_absent_members(self, reasons: Mapping[str, str]) -> bool:
+        """See `Database.store_absent_members`."""
+        if dict(self._fetch_rows(f"SELECT name, reason FROM {ABSENT_MEMBER_TABLE}")) == reasons:
+            return False
+        try:
+            with self._open_transaction():
+                self._execute(f"DELETE FROM {ABSENT_MEMBER_TABLE}")
+                self._connection.executemany(
+                    f"INSERT INTO {ABSENT_MEMBER_TABLE} VALUES (?, ?)", reasons.items()
+                )
+        except apsw.Error as error:
+            raise self._build_error(f"writing {ABSENT_MEMBER_TABLE}", error) from error
+        return True
 
     def list_tables(self) -> list[Table]:
         return [table.definition for table in self.tables.values()]

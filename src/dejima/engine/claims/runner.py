@@ -1,15 +1,17 @@
 """Runs claims, whose locks depend on the rows that they find.
 
 A rolled-back trial holds no row lock in the database. SKIP LOCKED therefore filters out the keys that other
-transactions hold at the peer, and those that other trials have claimed but not yet locked.
+transactions hold at the peer, and those that other trials have claimed but not yet locked. In a putback, it
+also filters out the rows of absent members, for as long as it finds enough others.
 """
 
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
-from functools import cache
+from dataclasses import replace
+from functools import lru_cache
 from itertools import takewhile
 from time import monotonic
 from typing import Any, Generic, NamedTuple, TypeVar
@@ -21,9 +23,11 @@ from dejima.engine.backend import Backend
 from dejima.engine.claims.range_changes import RangeTracker
 from dejima.engine.interface import Trial, TrialRequest
 from dejima.model.changes import LockKey, LockSet, Row
-from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER
+from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER, Claim
 from dejima.rules.locks.conditions import get_parameter_key
 from dejima.rules.locks.statements import StatementPlan, format_key_parameter
+from dejima.rules.views.columns import find_key_columns
+from dejima.rules.views.plan import ViewPlan
 from dejima.sql.tree import exp
 
 T = TypeVar("T")
@@ -31,6 +35,7 @@ T = TypeVar("T")
 _MAX_OFFSET = 16
 _MAX_UNFILTERED_KEY_COUNT, _MAX_REMEMBERED_KEY_COUNT = 32, 4096
 _OVERLAP_SECONDS = 60.0
+_NO_GROUPS: frozenset[str] = frozenset()
 _PENDING_CHECK_SECONDS, _MAX_PENDING_SECONDS = 0.001, 0.05
 
 current_request: ContextVar[TrialRequest | None] = ContextVar("current_request", default=None)
@@ -65,6 +70,10 @@ class ClaimRegistry:
         self.running_claims: list[RunningClaim] = []
         self.assumed_rows: dict[int, set[Row]] = {}
         """`Trial.assumed_rows` by the `id` of a running request."""
+        self.skippable_keys: dict[int, list[LockKey]] = {}
+        """`Trial.skippable_keys` by the `id` of a running request."""
+        self.view_plans: list[tuple[str, Sequence[str], ViewPlan]] = []
+        """The group, the key and the view of each shared table."""
         self.pending_count = 0
         """The number of claims that wait for the database, and whose rows are thus unknown."""
         self.key_names: set[str] = set()
@@ -94,6 +103,7 @@ class ClaimRegistry:
                 trial.assumed_rows = self.assumed_rows.get(id(request), ())
             for request, trial in zip(requests, trials, strict=True) if self.claimants else ():
                 trial.claimed_keys = [key for key, each in self.claimants.items() if each is request]
+                trial.skippable_keys = self.skippable_keys.get(id(request), ())
             for trial in trials if self.key_names else ():
                 trial.changes_ordered_range = self.ranges.add_operations(trial.operations)
             if assumed_rows := {row for trial in trials for row in trial.assumed_rows}:
@@ -105,6 +115,8 @@ class ClaimRegistry:
             self._excluded_keys.clear()
             for request in requests if self.assumed_rows else ():
                 self.assumed_rows.pop(id(request), None)
+            for request in requests if self.skippable_keys else ():
+                self.skippable_keys.pop(id(request), None)
             if self.claimants or self.running_claims:
                 finished = set(map(id, requests))
                 self.running_claims = [each for each in self.running_claims if id(each[0]) not in finished]
@@ -116,6 +128,7 @@ class ClaimRegistry:
     def isolate_request(self, request: TrialRequest) -> Iterator[None]:
         """Enclose a run of `request` in a transaction of its own, which replaces any earlier run."""
         self.assumed_rows.pop(id(request), None)
+        self.skippable_keys.pop(id(request), None)
         self._isolated_requests.add(id(request))
         try:
             yield
@@ -195,11 +208,17 @@ class ClaimRunner(Generic[T]):
         registry.key_names.add(claim.identity.name)
         self._run_statement = run_statement
         dialect = backend.catalog.dialect
-        self._get_statement = cache(
-            lambda offset: prepare_sql(claim.build_statement(plan.sql, dialect, offset))
+        self.avoids_absent_members = False
+        """Set for a rule. A client's own statement ignores `TrialRequest.skipped_rows`."""
+        self._get_statement = lru_cache(
+            lambda offset, groups: prepare_sql(
+                self._exclude_groups(groups).build_statement(plan.sql, dialect, offset)
+            )
         )
-        self._get_key_query = cache(
-            lambda offset: backend.prepare_rule(claim.build_key_query(plan.sql, dialect, offset))
+        self._get_key_query = lru_cache(
+            lambda offset, groups: backend.prepare_rule(
+                self._exclude_groups(groups).build_key_query(plan.sql, dialect, offset)
+            )
         )
         has_joined_rows = plan.unclaimed_plan.count_table_locks() > plan.claimed_plan.count_table_locks()
         self._needs_key_query = has_joined_rows or not claim.is_written
@@ -221,12 +240,45 @@ class ClaimRunner(Generic[T]):
         name = self._claim.identity.name
         # A repeated trial must claim the same rows, because their changes have already been sent.
         preferred_keys = request.claimed_keys if self._claim.select.args.get("order") else request.held_locks
+        may_skip = self.avoids_absent_members and limit < math.inf
+        skipped = request.skipped_rows if may_skip else None
+        skipped_keys, groups = (skipped.keys, skipped.groups) if skipped else ((), _NO_GROUPS)
+        result = None
         if keys := [key for key in preferred_keys if key[0] == name]:
-            result, _ = self._try_claim(request, parameters | bind_filter(keys, True), locks, None, limit)
-            if result is not None:
-                return result
+            result, keys = self._try_claim(request, parameters | bind_filter(keys, True), locks, None, limit)
+        if result is None:
+            arguments = request, parameters, locks, limit, accepts_fewer
+            result, keys = self._claim_free_rows(*arguments, skipped_keys, groups)
+            if result is None and skipped_keys:  # Such a row may need its member only for some writes.
+                result, keys = self._claim_free_rows(*arguments, (), groups)
+        if may_skip and result is not None and (keys := [key for key in keys if key not in skipped_keys]):
+            self._registry.skippable_keys.setdefault(id(request), []).extend(keys)
+        return result
+
+    def _exclude_groups(self, groups: Collection[str]) -> Claim:
+        """Return the claim without the rows that a view of `groups` shows under their own key."""
+        claim, catalog = self._claim, self._backend.catalog
+        conditions = (
+            claim.build_view_exclusion(plan.scan_sql, columns)
+            for group, key, plan in self._registry.view_plans
+            if group in groups and (columns := find_key_columns(plan, key, claim.table.name, catalog))
+        )
+        return replace(claim, conditions=tuple(conditions))
+
+    def _claim_free_rows(
+        self,
+        request: TrialRequest,
+        parameters: dict[Any, Any],
+        locks: LockSet,
+        limit: float,
+        accepts_fewer: bool,
+        skipped_keys: Collection[LockKey],
+        skipped_groups: frozenset[str],
+    ) -> tuple[T | None, list[LockKey]]:
+        """Like `_try_claim`, for the rows that are neither skipped nor held by another transaction."""
+        name = self._claim.identity.name
         scope = tuple(parameters[name] for name in self._range_parameters)
-        rejected_keys: list[LockKey] = []
+        rejected_keys = [key for key in skipped_keys if key[0] == name]
         uses_offset = self._needs_key_query and limit < math.inf  # A write sees those of its transaction.
         while True:
             keys = (
@@ -240,15 +292,16 @@ class ClaimRunner(Generic[T]):
                     locks,
                     offset,
                     limit if offset or not accepts_fewer else 0,
+                    skipped_groups,
                 )
             self._ranges.record_keys(claimed_keys, scope, is_accepted=result is not None)
             if result is not None:
-                return result
+                return result, claimed_keys
             new_keys = {key for key in claimed_keys if self._registry.is_excluded(request, key)}.difference(
                 keys
             )
             if not (new_keys or offset):
-                return None
+                return None, []
             rejected_keys += new_keys
             uses_offset &= bool(new_keys)
 
@@ -272,13 +325,13 @@ class ClaimRunner(Generic[T]):
         locks: LockSet,
         offset: int | None,
         min_count: float,
+        skipped_groups: frozenset[str] = _NO_GROUPS,
     ) -> tuple[T | None, list[LockKey]]:
         """Return the result and the claimed keys. The result is None for too few keys or an excluded one."""
         backend, table, columns = self._backend, self._claim.table, self._claim.identity.columns
         if self._needs_key_query:
-            rows = [
-                row[-len(columns) :] for row in backend.fetch_rows(self._get_key_query(offset), parameters)
-            ]
+            query = self._get_key_query(offset, skipped_groups)
+            rows = [row[-len(columns) :] for row in backend.fetch_rows(query, parameters)]
             keys = list(map(self._claim.encode_key, rows))
             has_blob = any(type(value) is bytes for row in rows for value in row)  # JSON cannot hold it.
             if has_blob or len(keys) < min_count or not self._register_keys(request, keys):
@@ -288,12 +341,12 @@ class ClaimRunner(Generic[T]):
             }
             self._plan.claimed_plan.add_locks(parameters | values, locks)
             parameters |= bind_filter([("", *row) for row in rows], True)
-            return self._run_statement(self._get_statement(None), parameters), keys
+            return self._run_statement(self._get_statement(None, _NO_GROUPS), parameters), keys
         start = len(backend.operations)
         self._plan.unclaimed_plan.add_locks(parameters, locks)
         backend.push_savepoint()
         try:
-            result = self._run_statement(self._get_statement(offset), parameters)
+            result = self._run_statement(self._get_statement(offset, skipped_groups), parameters)
             images = (old for name, old, _ in backend.operations[start:] if old and name == table.name)
             keys = [
                 self._claim.encode_key(tuple(old[table.image_indexes[name]] for name in columns))

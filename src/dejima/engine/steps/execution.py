@@ -96,7 +96,9 @@ class SqlExecutor:
             compiled = self._compile_statement(sql, self.backend.prepare_rule, self.backend.fetch_rows)
         except StatementError as error:
             raise StepError("rule_failed", "a view or a rule cannot be analyzed", error.message) from None
-        if not compiled.claim_runner and (plan := compiled.lock_plan.plan_ordered_claim()):
+        if isinstance(compiled.claim_runner, ClaimRunner):
+            compiled.claim_runner.avoids_absent_members = True
+        elif plan := compiled.lock_plan.plan_ordered_claim():
             self.planner.add_order(plan.order)
             compiled = compiled._replace(
                 claim_runner=OrderedClaimRunner(sql, plan, self.backend, self.claims, compiled.prepared)

@@ -1,13 +1,16 @@
 """Finds the rules whose locks make the changes of different shared rows wait for each other."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
+from dejima.engine.absent_members import ABSENT_MEMBER_TABLE, names_absent_members
 from dejima.engine.shares import SharedView
 from dejima.engine.steps.execution import SqlExecutor
 from dejima.rules.locks.claims import list_skipping_clauses
 from dejima.rules.locks.constraints import Access, Constant
 from dejima.rules.locks.reads import ReadPlan
 from dejima.rules.locks.statements import StatementPlan
+from dejima.sql.names import get_table_name
+from dejima.sql.parsing import parse_statement
 from dejima.sql.tree import exp
 
 _INDEX_FIX = "compare an indexed integer, text, uuid or date column of {table} with a value of the row by ="
@@ -33,6 +36,28 @@ def list_contention_warnings(view: SharedView, executor: SqlExecutor) -> list[st
                 if access.table.name in written_tables and (problem := _describe_problem(access)):
                     keys_by_problem.setdefault(problem, {})[label] = None
     return [f"in {', '.join(keys)}, {problem}" for problem, keys in keys_by_problem.items()]
+
+
+def list_absence_warnings(view: SharedView, views: Iterable[SharedView], executor: SqlExecutor) -> list[str]:
+    """Find the ordered claims of `view` that can take a row which another group needs."""
+    tables = {name for other in views if other.group != view.group for name in other.base_tables}
+    catalog, warnings = executor.backend.catalog, []
+    for statement in view.putback.list_statements():
+        tree = parse_statement(statement.sql, catalog.dialect)
+        claimed_tables = tables.intersection(
+            get_table_name(source, catalog)
+            for select in tree.find_all(exp.Select)
+            if select.args.get("order") and select.args.get("limit") and not list_skipping_clauses(select)
+            for source in select.find_all(exp.Table)
+        )
+        if claimed_tables and not names_absent_members(statement.sql):
+            key = statement.key.partition("].")[2]
+            warnings.append(
+                f"in {key}, the claim takes the first row of {min(claimed_tables)} "
+                "even if it needs an absent member, so all claims of its range then fail. To avoid that, "
+                f"exclude the rows of the members in {ABSENT_MEMBER_TABLE}."
+            )
+    return warnings
 
 
 def _list_read_plans(key: str, plan: StatementPlan, executor: SqlExecutor) -> Iterator[tuple[str, ReadPlan]]:

@@ -39,6 +39,7 @@ from dejima.protocol.identifiers import BOOT_SHIFT, PRIVATE_BIT, AttemptId
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.membership.absence import AbsenceTracker
 from dejima.protocol.membership.labels import GroupsByLabel, get_group_name
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import (
@@ -105,6 +106,7 @@ class Coordinator:
     _participant: Participant
     _delivery: Delivery
     _round_grants: RoundGrants
+    _absences: AbsenceTracker
 
     def __post_init__(self) -> None:
         self._groups = GroupsByLabel()
@@ -129,6 +131,7 @@ class Coordinator:
             transactions[0].hints if transactions and batch is None else (),
             batch,
         )
+        header.protocol_level = self._roster.protocol_level
         header.may_follow_younger = not (batch and batch.host) and all(
             [entry.abort_count < _MAX_UNORDERED_ABORT_COUNT for entry in transactions]  # noqa: C419
         )
@@ -303,6 +306,7 @@ class Coordinator:
     def _announce_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:
         participation = attempt.participation
         attempt.enter_phase(CoordinatorPhase.ENDED)
+        self._absences.announce_abort(attempt, reason)
         if not participation.is_decided:
             self._attempts.discard_attempt(participation)
         labels = [self._roster.group_labels[group] for group in participation.cascade.checksums]

@@ -179,7 +179,7 @@ class Participant:
         participation.vote_count += 1
         vote = Vote(number, self._fencing.boot << BOOT_SHIFT | participation.vote_count, vote_type, checksums)
         vote.hints, vote.answers_recheck = participation.hints, participation.is_rechecked
-        vote.granted_round = participation.granted_round
+        vote.granted_round, vote.retry_limit = participation.granted_round, participation.header.retry_limit
         vote.partial_release_count = len(participation.partial_releases)
         if participation.predecessors:
             vote.has_unapplied_predecessors = participation.has_unapplied_predecessors()

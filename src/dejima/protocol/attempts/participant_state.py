@@ -6,7 +6,7 @@ from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
-from dejima.engine.interface import Operations, StepResult, Trial
+from dejima.engine.interface import Operations, SkippedRows, StepResult, Trial
 from dejima.model.changes import LockKey
 from dejima.model.transactions import Outcome, Refusal
 from dejima.protocol.attempts.cascade import Cascade
@@ -133,6 +133,8 @@ class ParticipantState(LockOwner):
         "queue_head_rank",
         "revision",
         "revisions",
+        "skippable_keys",
+        "skipped_rows",
         "start_tick",
         "start_time",
         "successors",
@@ -154,6 +156,8 @@ class ParticipantState(LockOwner):
         self.attempt_id = (header.coordinator, header.number)
         self.transactions = transactions
         """The writes that this peer runs in the attempt, by step index."""
+        self.skipped_rows: SkippedRows | None = None
+        self.skippable_keys: Collection[LockKey] = ()
         self.claimed_keys: Collection[LockKey] = ()
         """Those of the last valid trial, whose changes may have been sent."""
         self.origin: Origin | None = None

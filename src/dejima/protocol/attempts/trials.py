@@ -9,6 +9,7 @@ from dejima.protocol.attempts import pipeline
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.steps import StepBuilder, Steps
+from dejima.protocol.membership.absence import AbsenceTracker
 from dejima.protocol.membership.tracking import Tracker
 from dejima.protocol.sequencer.apply_queue import ViewChanges
 from dejima.protocol.sequencer.history import CommitHistory
@@ -35,6 +36,7 @@ class AttemptTrials:
     _steps: StepBuilder
     _history: CommitHistory
     _estimator: LockEstimator
+    _absences: AbsenceTracker
 
     def run_steps(
         self,
@@ -47,6 +49,8 @@ class AttemptTrials:
 
         With `may_assume`, ordered claims select them.
         """
+        if not participation.held_locks:  # Later trials of the attempt must skip the same rows.
+            participation.skipped_rows = self._absences.skipped_rows
         request = TrialRequest(
             [step for step in steps.values() if step is not None],
             (),
@@ -55,6 +59,7 @@ class AttemptTrials:
             participation.held_locks,
             may_assume=may_assume,
             claimed_keys=participation.claimed_keys,
+            skipped_rows=participation.skipped_rows,
         )
         withdrawn_steps: dict[int, Refused] = {}
         busy_count = 0
@@ -80,6 +85,8 @@ class AttemptTrials:
         view_changes = (
             self._tracker.extract_changes(request.steps, trial) if self._tracker.is_enabled else None
         )
+        if trial.skippable_keys or self._absences.has_table_readers:
+            self._absences.record_trial(participation, request.steps, trial)
         results = self._steps.collect_results(participation, steps, trial)
         if trial.assumed_rows or (may_assume and trial.changes_ordered_range):
             assumed = self._find_assumed_predecessors(participation, trial)

@@ -9,6 +9,8 @@
 | `NeedsHints` | retry with hints | retry alone | retry alone |
 | `Yielded` | retry when the suspect answers | | |
 | `Diverted` | enter the contention queue | | |
+
+In place of a refusal for an unavailable member, a write is retried alone while `Header.retry_limit` permits.
 """
 
 from dataclasses import dataclass
@@ -16,7 +18,7 @@ from functools import partial
 
 from dejima.engine.amendments.versions import AMENDMENT_PENDING
 from dejima.engine.interface import MISPREDICTED, PUTBACK_MISMATCH
-from dejima.model.transactions import Refusal
+from dejima.model.transactions import Refusal, Status
 from dejima.protocol.attempts.coordinator_state import (
     AbortReason,
     Conflict,
@@ -57,8 +59,10 @@ class RetryTable:
     _delivery: Delivery
 
     def __post_init__(self) -> None:
-        self._suspects: dict[Transaction, str] = {}
-        """For each write that has yielded its locks, the peer whose answer it waits for."""
+        self._suspects: dict[Transaction, tuple[str, int]] = {}
+        """For each write that has yielded its locks, the peer that it waits for, and its retry limit."""
+        self._delayed: list[Transaction] = []
+        """The writes that are retried at the next tick."""
         self._clock.add_timer(self._resume_yielded)
 
     def settle_abort(self, participation: ParticipantState, reason: AbortReason) -> list[Transaction]:
@@ -101,26 +105,31 @@ class RetryTable:
 
     def _apply_rules(self, participation: ParticipantState, reason: AbortReason) -> list[Transaction]:
         transactions, batch = list(participation.transactions.values()), participation.header.batch
+        retry_limit = participation.header.retry_limit
         match reason, batch:
             case Conflict() | Interrupted(), _:
                 for transaction in transactions:
                     _count_abort(transaction, reason, batch, len(transactions))
                 return transactions
             case Failed(refusal) | StepsRefused({0: refusal}), None:
-                self._transactions.refuse_transaction(transactions[0], refusal)
+                self._refuse_or_repeat(transactions[0], refusal, retry_limit)
             case NeedsHints(hints), None:
                 self._outbox.counters["hinted_retries"] += 1
                 transactions[0].hints += hints
                 transactions[0].max_step_count = 1
                 return transactions
             case Yielded(suspect), None:
-                transactions[0].has_yielded, self._suspects[transactions[0]] = True, suspect
+                transactions[0].has_yielded, self._suspects[transactions[0]] = True, (suspect, retry_limit)
             case Diverted(host), None:
                 self._transactions.contended.append((transactions[0], host))
             case Failed(refusal, steps), Batch() if steps:
                 for index in participation.transactions.keys() & steps:
-                    self._transactions.refuse_transaction(transactions[index], refusal)
-                return [transaction for transaction in transactions if transaction.outcome is None]
+                    self._refuse_or_repeat(transactions[index], refusal, retry_limit)
+                return [
+                    transaction
+                    for index, transaction in participation.transactions.items()
+                    if index not in steps and transaction.outcome is None
+                ]
             case StepsRefused(refusals), Batch(host=""):
                 for index in participation.transactions.keys() & refusals:
                     transactions[index].max_step_count = 1
@@ -131,6 +140,21 @@ class RetryTable:
                 for transaction in reversed(transactions):
                     self._transactions.schedule_unbatched(transaction)
         return []
+
+    def _refuse_or_repeat(self, transaction: Transaction, refusal: Refusal, retry_limit: int) -> None:
+        """All repetitions but the first wait for a tick, in which `dejima_absent_member` can be written."""
+        captured = transaction.captured
+        is_repeatable = transaction.source is None and (captured is None or captured.connection_id is None)
+        may_succeed = refusal.status is Status.UNAVAILABLE and transaction.unavailable_count < retry_limit
+        if not (is_repeatable and may_succeed):
+            return self._transactions.refuse_transaction(transaction, refusal)
+        self._outbox.counters["absence_retries"] += 1
+        transaction.unavailable_count += 1
+        transaction.may_queue, transaction.is_probe, transaction.max_step_count = False, None, 1
+        if transaction.unavailable_count > 1:
+            self._delayed.append(transaction)
+        else:
+            self._transactions.runnable.appendleft(transaction)
 
     def _settle_turn(
         self, participation: ParticipantState, refusals: dict[int, Refusal]
@@ -162,14 +186,17 @@ class RetryTable:
         )
 
     def _resume_yielded(self) -> None:
+        if self._delayed:
+            self._transactions.runnable.extendleft(self._delayed)
+            self._delayed.clear()
         suspects, self._suspects = self._suspects, {}
-        for transaction, peer in suspects.items():
+        for transaction, (peer, retry_limit) in suspects.items():
             if transaction.outcome is not None:
                 continue
             if self._detector.is_unreachable(peer):
-                self._transactions.refuse_transaction(transaction, create_unreachable_refusal(peer))
+                self._refuse_or_repeat(transaction, create_unreachable_refusal(peer), retry_limit)
             elif self._detector.is_suspected(peer):
-                self._suspects[transaction] = peer
+                self._suspects[transaction] = peer, retry_limit
             else:
                 self._transactions.runnable.appendleft(transaction)
 

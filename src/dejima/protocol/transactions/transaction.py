@@ -51,6 +51,8 @@ class Transaction:
     abort_count: int = 0
     vote_timeout_count: int = 0
     """Each one lengthens the next vote deadline, so that a slow cascade can finish."""
+    unavailable_count: int = 0
+    """How often it was repeated so that a claim could avoid an unavailable member."""
     hints: tuple[Hint, ...] = ()
     has_yielded: bool = False
     """A write yields once, because its own trial may be what keeps the suspect from answering."""

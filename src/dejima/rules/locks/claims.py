@@ -4,7 +4,7 @@ A claim depends only on the rows that it returns, so it needs no lock on the ran
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import count
 from typing import Any
@@ -39,6 +39,8 @@ class Claim:
     """The statement updates or deletes exactly the claimed rows, and no other row of their table."""
     filtered_columns: tuple[str, ...] = ()
     """Their values follow each key in `KEYS_PARAMETER`, and a row must have those too."""
+    conditions: tuple[str, ...] = ()
+    """SQL that the built statements add to the WHERE clause."""
 
     def evaluate_limit(self, parameters: Any) -> float | None:
         """Return the most rows that the claim returns, or None if its LIMIT is not a plain count."""
@@ -55,6 +57,17 @@ class Claim:
         """Return the lock key of the row that has `values` in the columns of `identity`."""
         pairs = zip(self.identity.columns, values, strict=True)
         return self.identity.name, *(self.table.domains[name].encode_stored(value) for name, value in pairs)
+
+    def build_view_exclusion(self, view_sql: str, columns: Mapping[str, str]) -> str:
+        """Return a condition that the view lacks the row. `columns` maps its key to columns of `table`.
+
+        A scalar subquery looks up each row, whereas a planner may turn NOT EXISTS into a scan of the view.
+        """
+        source = quote_name(self.source.alias_or_name)
+        tests = (
+            f"dejima_view.{quote_name(key)} = {source}.{quote_name(name)}" for key, name in columns.items()
+        )
+        return f"(SELECT 1 FROM ({view_sql}) AS dejima_view WHERE {' AND '.join(tests)} LIMIT 1) IS NULL"
 
     def build_statement(self, sql: str, dialect: str, offset: int | None) -> str:
         """Return the statement `sql` with a filter by key, and with the first `offset` rows skipped.
@@ -100,6 +113,7 @@ class Claim:
             f"WHERE ({tokens.get_text(where + 1, tail)}) AND" if where < tail else "WHERE",
             f"coalesce(({folded_key}) IN ({self._build_key_list(dialect)}), false)",
             f"= :{IS_INCLUDED_PARAMETER}",
+            *(f"AND {condition}" for condition in self.conditions),
             remove_locking_clauses(tokens.get_text(tail, end), dialect),
             f"OFFSET {offset}" if offset else "",
             "" if offset is None or clause is None else tokens.get_text(clause.start, clause.stop),

@@ -1,10 +1,12 @@
 """Relates the shared columns and the keys of a view to base columns, so that views can be compared."""
 
+from collections.abc import Sequence
+
 from msgspec import Struct
 
 from dejima.config.model import SharedTable
 from dejima.rules.views.lineage import trace_query
-from dejima.rules.views.plan import find_output_indexes
+from dejima.rules.views.plan import ViewPlan, find_output_indexes
 from dejima.rules.views.query import resolve_query
 from dejima.rules.views.syntax import parse_select
 from dejima.sql.catalog import Catalog
@@ -46,6 +48,21 @@ def find_column_sources(sql: str, shared_table: SharedTable, catalog: Catalog) -
         for index in indexes.values()
     )
     return ColumnSources(base_columns, frozenset(signature), tuple(row_clauses))
+
+
+def find_key_columns(plan: ViewPlan, key: Sequence[str], table: str, catalog: Catalog) -> dict[str, str]:
+    """Map each column of `key` to the column of `table` that it copies. It is {} for a complex view."""
+    query = resolve_query(parse_select(plan.scan_sql, catalog.dialect)[0], catalog)
+    for lineage in trace_query(query) if plan.branches and table in plan.row_tables else ():
+        outputs = {name: (lineage.outputs[plan.columns.index(name)] or exp.Null()).unnest() for name in key}
+        columns = {
+            name: output.name
+            for name, output in outputs.items()
+            if isinstance(output, exp.Column) and output.table == lineage.alias
+        }
+        if lineage.table == table and len(columns) == len(key):
+            return columns
+    return {}
 
 
 def _remove_qualifier(node: exp.Expr) -> exp.Expr:

@@ -22,6 +22,7 @@ from dejima.backends.postgresql.catalog.queries import (
 from dejima.backends.postgresql.catalog.schema import MemberSchema
 from dejima.backends.postgresql.connection import Connection, Session, build_call, build_settings_call
 from dejima.backends.postgresql.errors import ServerError
+from dejima.backends.postgresql.schema.absent_members import DROP_VIEW_SQL, create_absent_member_table
 from dejima.backends.postgresql.schema.triggers import create_functions, install_triggers
 from dejima.backends.postgresql.trials.notifications import install_notify_function, restore_search_paths
 from dejima.backends.postgresql.trials.origin import DROP_UNUSED_FUNCTION_SQL, define_origin_function
@@ -123,6 +124,7 @@ def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
         if session.execute(f"SELECT WHERE to_regtype('{VIEW_ANCHOR}') IS NULL").rowcount:
             session.execute(CREATE_VIEW_ANCHOR)
         session.execute(CREATE_MARKERS_SQL)
+        create_absent_member_table(session)
         session.execute(
             f"GRANT USAGE ON SCHEMA {OWN_SCHEMA} TO PUBLIC"
         )  # For the backends of clients' roles.
@@ -204,6 +206,7 @@ def uninstall_objects(url: str) -> None:
         with closing(Connection(url)) as connection:
             lock_database(connection)
             check_nothing_is_prepared(connection)
+            connection.execute_command(*build_call(DROP_VIEW_SQL))
             with connection.open_session() as session:
                 restore_search_paths(session)
             connection.execute_command(

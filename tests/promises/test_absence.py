@@ -1,0 +1,90 @@
+"""Bookings go on while a fleet is stopped or evicted. App a books at d, whose fleets are f and g."""
+
+import psycopg
+import pytest
+
+from tests.support.alliances import ON_MIXED_DATABASES, AllianceBuilder
+from tests.support.clusters import run_command, wait_until
+
+RIDES = "CREATE TABLE ride (id INTEGER PRIMARY KEY, value BIGINT);"
+ABSENT_MEMBERS = "SELECT name, reason FROM dejima_absent_member"
+CLAIM = """UPDATE vehicle SET value = new.id
+WHERE id = (SELECT id FROM vehicle WHERE zone = new.value AND value IS NULL {})"""
+ANY_VEHICLE = "LIMIT 1 FOR UPDATE SKIP LOCKED"
+FIRST_VEHICLE = "ORDER BY id LIMIT 1"
+FIRST_PRESENT_VEHICLE = f"AND fleet NOT IN (SELECT name FROM dejima_absent_member) {FIRST_VEHICLE}"
+VEHICLE_IDS = {"f": range(1, 201), "g": range(201, 204)}
+
+
+def create_vehicles(fleets):
+    rows = ", ".join(f"({n}, NULL, 0, '{fleet}')" for fleet in fleets for n in VEHICLE_IDS[fleet])
+    return f"""CREATE TABLE vehicle (id INTEGER PRIMARY KEY, value BIGINT, zone BIGINT, fleet TEXT);
+    CREATE INDEX vehicle_zone ON vehicle (zone, id) WHERE value IS NULL;
+    CREATE UNIQUE INDEX vehicle_value ON vehicle (value); INSERT INTO vehicle VALUES {rows};"""
+
+
+def create_alliance(clause):
+    alliance = AllianceBuilder().add_peer("a", RIDES).add_peer("d", RIDES + create_vehicles("fg"))
+    insert = "INSERT INTO ride VALUES (new.id, new.value)"
+    rides = {"view": "SELECT id, value FROM ride", "on_insert": f"{CLAIM.format(clause)}; {insert}"}
+    condition = "old.id IS NULL AND NOT EXISTS (SELECT 1 FROM vehicle WHERE value = new.id)"
+    rides["reject"] = [{"when": condition, "message": "no vehicle is free"}]
+    alliance.add_group("ad", {"a": rides["view"], "d": rides})
+    for fleet in "fg":
+        share = {"view": f"SELECT id, value FROM vehicle WHERE fleet = '{fleet}'", "on_insert": "reject"}
+        alliance.add_peer(fleet, create_vehicles(fleet))
+        alliance.add_group(f"d{fleet}", {"d": share, fleet: share})
+    return alliance
+
+
+def book_ride(cluster, ride_id):
+    return cluster.submit_transaction("a", f"INSERT INTO ride VALUES ({ride_id}, 0)")
+
+
+def list_booked_fleets(cluster):
+    rows = cluster.query_rows("d", "SELECT fleet FROM vehicle WHERE value > 0 ORDER BY value")
+    return [fleet for (fleet,) in rows]
+
+
+@ON_MIXED_DATABASES
+@pytest.mark.parametrize("clause", [ANY_VEHICLE, FIRST_PRESENT_VEHICLE], ids=["skip_locked", "ordered"])
+def test_bookings_avoid_a_stopped_fleet(start_alliance, clause):
+    cluster = start_alliance(create_alliance(clause))
+    assert cluster.query_rows("a", ABSENT_MEMBERS) == []
+    cluster.kill_node("f")
+    assert book_ride(cluster, 1)["status"] == "committed"
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url) as connection:
+        connection.execute("INSERT INTO ride VALUES (2, 0)")
+    assert book_ride(cluster, 3)["status"] == "committed"
+    assert list_booked_fleets(cluster) == ["g"] * 3
+    assert book_ride(cluster, 4)["status"] == ("unavailable" if clause == ANY_VEHICLE else "rejected")
+
+    wait_until(lambda: cluster.query_database("d", ABSENT_MEMBERS) == [("f", "unreachable")])
+    with psycopg.connect(cluster.manifest.peers["d"].sql_url) as connection:
+        assert connection.execute(ABSENT_MEMBERS).fetchall() == [("f", "unreachable")]
+        connection.execute(f"DELETE FROM ride WHERE id = (SELECT -count(*) FROM ({ABSENT_MEMBERS}) AS m)")
+        connection.commit()
+        with pytest.raises(psycopg.Error):
+            connection.execute("DELETE FROM dejima_absent_member")
+    assert cluster.submit_transaction("d", "DELETE FROM dejima_absent_member")["status"] == "invalid"
+
+    cluster.start_node("f")
+    wait_until(lambda: cluster.query_rows("d", ABSENT_MEMBERS) == [])
+    assert book_ride(cluster, 5)["status"] == "committed"
+    assert list_booked_fleets(cluster)[-1] == "f"
+    cluster.assert_copies_equal()
+
+
+@pytest.mark.parametrize("clause", [ANY_VEHICLE, FIRST_VEHICLE, FIRST_PRESENT_VEHICLE], ids=range(3))
+def test_check_names_an_ordered_claim_that_ignores_absent_members(tmp_path, clause):
+    result = run_command("check", create_alliance(clause).write_directory(tmp_path))
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert ("dejima_absent_member" in result.stdout + result.stderr) == (clause == FIRST_VEHICLE)
+
+
+def test_check_refuses_a_view_of_absent_members(tmp_path):
+    alliance = create_alliance(ANY_VEHICLE)
+    alliance.get_share("d", "df")["view"] += " AND fleet NOT IN (SELECT name FROM dejima_absent_member)"
+    result = run_command("check", alliance.write_directory(tmp_path))
+    assert result.returncode == 1
+    assert "the view reads dejima_absent_member" in result.stdout + result.stderr
