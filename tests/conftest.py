@@ -45,6 +45,9 @@ SLOWEST_PATHS = (
 
 def pytest_addoption(parser):
     parser.addoption("--fail-on-skip", action="store_true", help="Fail the run if any test is skipped.")
+    parser.addoption(
+        "--update-records", action="store_true", help="Rewrite the files of tests/costs/records."
+    )
 
 
 def pytest_collection_modifyitems(items):
