@@ -1,13 +1,15 @@
 """A join compares the copies first, and its copy deletes only rows that the joiner has given up."""
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from dejima.config.model import ColumnType, Group, Share, SharedTable
 from dejima.model.transactions import Status
+from dejima.protocol.membership import copy_source
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.tracking import TrackedCopy
-from dejima.protocol.messages import CopyChunk, Decision, GroupOffer, Stage
+from dejima.protocol.messages import CopyChunk, CopyRequest, Decision, GroupOffer, Stage
 from tests.protocol.scenarios import Scenario, SqlAction, create_rule_scenario
 
 TABLE = SharedTable(("id",), dict.fromkeys(("id", "value"), ColumnType.INTEGER))
@@ -209,3 +211,67 @@ def test_first_start_continues_after_an_upgrade_has_changed_the_checksums(monkey
         is Status.COMMITTED
     )
     assert scenario.select_rows("a", "SELECT value FROM entry") == [(5,)]
+
+
+def list_chunk_sizes(scenario):
+    chunks = {each.sequence: each for each in scenario.list_messages(CopyChunk) if each.rows}
+    return [len(chunks[sequence].rows) for sequence in sorted(chunks)]
+
+
+def test_chunks_grow_and_the_next_one_is_requested_before_the_last_is_written():
+    scenario = create_scenario(a=INSERT_TRIPS.format(20_000), b="")
+    written_counts = {}
+
+    def record_written_count(packet):
+        if type(packet.message) is CopyRequest and packet.message.sequence not in written_counts:
+            [(written_counts[packet.message.sequence],)] = scenario.select_rows(
+                "b", "SELECT count(*) FROM trip"
+            )
+
+    scenario.cluster.network.observers.append(record_written_count)
+    share_trips(scenario, a={}, b={})
+    scenario.wait_until(lambda: get_record(scenario, "b").stage is Stage.STARTED)
+
+    sizes = list_chunk_sizes(scenario)
+    assert sizes == [256, 512, 1024, 2048, 4096, 4096, 4096, 3872]
+    assert sum(sizes[:5]) <= written_counts[8] <= sum(sizes[:6])
+    assert len(list_trip_ids(scenario, "b")) == 20_000
+
+
+def test_chunks_of_wide_rows_stay_small():
+    rows_sql = INSERT_TRIPS.format(1500)
+    scenario = create_scenario(a=rows_sql, b="")
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(copy_source, "_MAX_CHUNK_BYTES", 1000)
+        share_trips(scenario, a={}, b={})
+        scenario.wait_until(lambda: get_record(scenario, "b").stage is Stage.STARTED)
+
+    assert max(len(msgpack.encode(each.rows)) for each in scenario.list_messages(CopyChunk)) <= 2000
+    assert len(list_trip_ids(scenario, "b")) == 1500
+
+
+@pytest.mark.parametrize(
+    "trigger_sql",
+    ["", "CREATE TRIGGER count_trip AFTER INSERT ON trip BEGIN UPDATE tally SET n = n + 1; END"],
+)
+def test_writes_at_the_source_reach_a_large_copy(trigger_sql):
+    """With the trigger, each chunk conflicts with the one whose apply it overlaps."""
+    tally_sql = "CREATE TABLE tally (id INTEGER PRIMARY KEY, n INTEGER); INSERT INTO tally VALUES (1, 0);"
+    scenario = create_scenario(
+        a=INSERT_TRIPS.format(12_000), b=tally_sql + trigger_sql, c=INSERT_TRIPS.format(12_000)
+    )
+    share_trips(scenario, a={}, c={})
+    scenario.wait_until(lambda: get_record(scenario, "a").stage is Stage.STARTED)
+    share_trips(scenario, a={}, b={}, c={})
+    update_count = 0
+
+    while get_record(scenario, "b").stage is not Stage.STARTED:
+        update_count += 1
+        assert update_count < 2000
+        action = SqlAction("UPDATE trip SET value = value + 1 WHERE id IN (1, 5000, 9000, 12000)")
+        scenario.wait_for_status(scenario.submit_transaction("a", action))
+
+    scenario.wait_until_idle()
+    query = "SELECT * FROM trip ORDER BY id"
+    assert scenario.select_rows("b", query) == scenario.select_rows("a", query)
+    assert scenario.select_rows("b", "SELECT n FROM tally") == [(12_000 if trigger_sql else 0,)]

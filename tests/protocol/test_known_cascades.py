@@ -54,7 +54,7 @@ def test_member_without_a_common_group_does_not_learn_the_origin():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each batch of copied rows is a commit")
 def test_direct_reader_sees_no_partial_copy_during_a_large_join():
-    assert joins.observe_row_counts(5000) == {0, 5000}
+    assert joins.observe_row_counts(10_000) == {0, 10_000}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copied rows stay as private rows")

@@ -12,6 +12,7 @@ from dejima.engine.chunks.serial_chunks import SerialChunkRunner
 from dejima.engine.claims.detection import has_ordered_claim
 from dejima.engine.claims.ordered import is_valid_on_base
 from dejima.engine.claims.runner import current_request
+from dejima.engine.copies.row_batches import RowBatchReader
 from dejima.engine.interface import Accepted, Commit, Operations, Reader, Refused, Step, Trial, TrialRequest
 from dejima.engine.refusals import StepError
 from dejima.engine.shares import compile_shares
@@ -42,6 +43,7 @@ class Engine:
         self._chunk_rows = alliance.settings.chunk_rows
         self._predictor = Predictor(views, config.shares, self._executor)
         self._runner = StepRunner(config.name, views, self._executor, self._predictor, alliance.settings)
+        self._row_reader = RowBatchReader(backend, self._runner.views)
         self._execute_steps = self._runner.run_steps
         self.joins = self._runner.maintainer.joins
         self._totals = self._runner.totals
@@ -179,7 +181,7 @@ class Engine:
         self._executor.locks = {}
         try:
             self._backend.begin_trial(())
-            return [self._runner.views[group, table].read_row(key) for table, key in keys]
+            return self._row_reader.read_rows(group, keys)
         except StepError as error:
             raise RefusalError(error.build_refusal(self._config.name)) from None
         finally:

@@ -7,7 +7,7 @@ from msgspec import msgpack
 
 from dejima.backends.connect import get_dialect, get_sqlite_path
 from dejima.config.model import SharedTable
-from dejima.engine.copies.range_digests import KeyRanges, RangeSummary, summarize_rows
+from dejima.engine.copies.range_digests import KeyRanges, RangeSummary, select_keys, summarize_rows
 from dejima.engine.copies.row_hashes import InvalidRow
 from dejima.engine.copies.scans import ScanPriority, TableSummary, ViewScan
 from dejima.model.changes import Row
@@ -74,7 +74,10 @@ class ReadSnapshot:
                 connection.execute("BEGIN")
                 run_script(connection, script)
                 self.stream_rows, self._table_prefix = connection.execute, "dejima_"
-            self.close = resources.pop_all().close
+            self._resources = resources.pop_all()
+
+    def close(self) -> None:
+        self._resources.close()
 
     def get_applied_position(self) -> int:
         [(position,)] = self.stream_rows(f"SELECT max(position) FROM {self._table_prefix}commits")
@@ -95,8 +98,13 @@ class ReadSnapshot:
     def scan_shared_table(self, group: str, table: str) -> Iterator[Row]:
         return self.read_rows(*self._views[group, table])
 
-    def scan_key_ranges(self, group: str, table: str, ranges: KeyRanges) -> Iterator[Row]:
-        return self._read_ranges(ViewScan(*self._views[group, table], ranges))
+    def scan_keys(self, group: str, table: str, ranges: KeyRanges) -> Iterator[Row]:
+        sql, definition = self._views[group, table]
+        keys = SharedTable(definition.key, {name: definition.columns[name] for name in definition.key})
+        rows = self._read_ranges(
+            ViewScan(f"SELECT {quote_names(keys.key)} FROM ({sql}) AS keyed", keys, ranges)
+        )
+        return map(tuple, select_keys(rows, keys, ranges))
 
     def _read_ranges(self, scan: ViewScan) -> Iterator[Row]:
         sql = self._digest_queries.restrict_query(*scan) if self._digest_queries else scan.sql

@@ -1,9 +1,11 @@
 """Scans of shared tables, as jobs that another process can run on a snapshot."""
 
+import pickle
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from enum import IntEnum
 from itertools import islice
+from tempfile import TemporaryFile
 from typing import Generic, NamedTuple, Protocol, TypeVar, runtime_checkable
 
 from dejima.config.model import Alliance, PeerConfig, SharedTable
@@ -13,7 +15,7 @@ from dejima.errors import DejimaError
 from dejima.model.changes import Row
 from dejima.sql.catalog import Catalog
 
-KEY_BATCH_SIZE = 2048
+KEY_BATCH_SIZE = 4096
 
 Result = TypeVar("Result", covariant=True)
 TableKey = tuple[str, Row]
@@ -61,8 +63,10 @@ class SupportsBulkScans(Protocol):
     def summarize_shared_tables(self, names: Sequence[tuple[str, str]]) -> Iterator[TableSummary]:
         """Yield the summary of each (group, table), in any order."""
 
-    def scan_key_ranges(self, group: str, table: str, ranges: KeyRanges) -> Iterator[Row]:
-        """Yield the rows in `ranges`, and possibly others."""
+    def scan_keys(self, group: str, table: str, ranges: KeyRanges) -> Iterator[Row]:
+        """Yield the keys in `ranges`."""
+
+    def close(self) -> None: ...
 
 
 class Scan(Protocol[Result]):
@@ -148,13 +152,22 @@ def summarize_groups(
 def list_keys(
     group: str, tables: dict[str, SharedTable], ranges: dict[str, KeyRanges], snapshot: Snapshot
 ) -> Iterator[list[TableKey]]:
-    """Yield the keys in each table's `ranges` in batches, and then an empty batch."""
-    for name, table_ranges in ranges.items():
+    """Yield the keys in each table's `ranges` in batches, and then an empty batch.
+
+    A copy takes them slowly. They wait in a file, because an old snapshot keeps every later row version.
+    """
+    with TemporaryFile() as file:
+        for name, table_ranges in ranges.items():
+            if isinstance(snapshot, SupportsBulkScans):
+                keys = snapshot.scan_keys(group, name, table_ranges)
+            else:
+                keys = select_keys(snapshot.scan_shared_table(group, name), tables[name], table_ranges)
+            while batch := [(name, key) for key in islice(keys, KEY_BATCH_SIZE)]:
+                pickle.dump(batch, file)
         if isinstance(snapshot, SupportsBulkScans):
-            rows = snapshot.scan_key_ranges(group, name, table_ranges)
-        else:
-            rows = snapshot.scan_shared_table(group, name)
-        keys = select_keys(rows, tables[name], table_ranges)
-        while batch := [(name, key) for key in islice(keys, KEY_BATCH_SIZE)]:
-            yield batch
+            snapshot.close()
+        byte_count = file.tell()
+        file.seek(0)
+        while file.tell() < byte_count:
+            yield pickle.load(file)
     yield []

@@ -16,7 +16,7 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.membership.base_rows import BaseRows
-from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, KeyQueue
+from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, MAX_CHUNK_ROW_COUNT, KeyQueue
 from dejima.protocol.membership.key_updates import KeyUpdates, describe_key_update
 from dejima.protocol.membership.plan import PROPOSED_SUFFIX
 from dejima.protocol.membership.roster import Roster
@@ -28,7 +28,8 @@ from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
 from dejima.protocol.sequencer.history import CommitHistory
 from dejima.protocol.sequencer.locks import PEER_LOCK, LockOwner, LockTable
 
-_RETRY_TICKS = 10
+_RETRY_TICKS, _MAX_RETRY_TICKS = 10, 80
+_KEEPALIVE_SEQUENCE = -1
 MAX_BUFFERED_ROW_COUNT, _MAX_BUFFERED_BYTES = 4000, 4 << 20
 """A join first tries to commit a copy of up to this size at once."""
 
@@ -48,8 +49,11 @@ class RowWriter:
     _tracker: Tracker
 
     def __post_init__(self) -> None:
-        self._owner = LockOwner((2**63, self._roster.name, 0))
-        self._is_busy = False
+        self._is_trying = False
+        self._unapplied: dict[LockOwner, set[TableKey] | None] = {}
+        """For each queued commit, the keys that it inserts into the view, or None if it does more."""
+        self._may_overlap = True
+        """No trial has conflicted with the commit before it."""
         self._row_count = CHUNK_ROW_COUNT
         self._is_blocked = False
         self.is_stopped = False
@@ -68,21 +72,43 @@ class RowWriter:
         """If set, it receives the view and the differences of each chunk, and no row is written."""
         self.save_rows: Callable[[Operations], None] = lambda _: None
 
+    @property
+    def is_applying(self) -> bool:
+        return bool(self._unapplied)
+
     def write_rows(self, copy: TrackedCopy, *, is_join: bool, has_peer_lock: bool) -> bool:
-        """Continue with `rows`, and return whether all are applied or refused.
+        """Continue with `rows`, and return whether all are committed or refused. See also `is_applying`.
 
         With `is_join`, a row must pass the `reject` rules and change no other group. Otherwise the rows are
         those of a resynchronization, for which this member has already voted.
         """
         if self._is_blocked:
             self._is_blocked = False  # The next event may have released the locks.
-        elif self.rows and not self._is_busy:
-            self._is_busy = True
+        elif self.rows and not self._is_trying and (not self._unapplied or self._can_overlap(has_peer_lock)):
+            self._is_trying = True
             self._history.reader_count += 1
             self._jobs.run_procedure(self._write_chunk(copy, is_join, has_peer_lock))
-        return not (self.rows or self._is_busy)
+        return not (self.rows or self._is_trying)
+
+    def _can_overlap(self, has_peer_lock: bool) -> bool:
+        """Return whether the next trial may run during the apply of the previous one.
+
+        Locks order the two as they do any writes, but the lookup of this member's own rows takes none.
+        """
+        inserted_keys, *others = self._unapplied.values()
+        if (
+            others
+            or inserted_keys is None
+            or has_peer_lock
+            or not self._may_overlap
+            or self.key_updates.old_keys
+        ):
+            return False
+        rows = self.rows[: self._row_count]
+        return len(rows) >= CHUNK_ROW_COUNT and all(row[2] and row[:2] not in inserted_keys for row in rows)
 
     def _write_chunk(self, copy: TrackedCopy, is_join: bool, has_peer_lock: bool) -> Procedure[None]:
+        owner, is_overlapping = LockOwner((2**63, self._roster.name, 0)), self.is_applying
         view, rows, position = copy.view, self.rows[: self._row_count], self._history.position
         copy.absent_keys.difference_update(row[:2] for row in rows)
         copy.absent_keys.update(row[:2] for row in rows if row[2] is None)
@@ -110,9 +136,11 @@ class RowWriter:
             or any(step.refusal and step.refusal.code == PARTITIONS_CHANGED for step in trial.steps)
             or self._history.is_stale(trial.locks, position, {})
         )
-        if not (is_valid and self._acquire_locks(trial.locks, lock_holders)):
+        if not (is_valid and self._acquire_locks(owner, trial.locks, lock_holders)):
             self._is_blocked = True
-            if self._row_count > CHUNK_ROW_COUNT:  # Other writes could invalidate every large trial.
+            if is_overlapping:
+                self._may_overlap = False
+            elif self._row_count > CHUNK_ROW_COUNT:  # Other writes could invalidate every large trial.
                 self._row_count = max(self._row_count // 2, CHUNK_ROW_COUNT)
         elif refusal := describe_refusal(trial, is_join):
             self._handle_refusal(len(rows), describe_key_update(view, changes) + refusal)
@@ -124,15 +152,22 @@ class RowWriter:
             copy.absent_keys.difference_update({row[:2] for row in rows} - deferred_keys)
             self.key_updates.finish_updates(row[:2] for row in rows)
             self._ever_postponed_keys.difference_update(row[:2] for row in rows)
-            self._row_count = min(2 * self._row_count, CHUNK_ROW_COUNT)
+            self._row_count = min(2 * self._row_count, MAX_CHUNK_ROW_COUNT)
             self.written_count += len(changes)
             if changes:
                 self._tracker.record_copied_tables(view, trial)
                 self.save_rows(trial.operations)
                 commit = Commit(COPY_ID, trial.operations, [])
-                entry = QueuedCommit(commit, trial.locks, self._finish_chunk, None, view_changes)
-                return self._apply_queue.enqueue_local(entry)
-        self._finish_chunk()
+                inserted_keys = {change[:2] for change in view_changes.get(view, ()) if change[2] is None}
+                is_insertion = len(inserted_keys) == len(view_changes.get(view, ())) == len(changes)
+                self._unapplied[owner] = inserted_keys if is_insertion else None
+                finish_chunk = partial(self._finish_chunk, owner)
+                self._apply_queue.enqueue_local(
+                    QueuedCommit(commit, trial.locks, finish_chunk, None, view_changes)
+                )
+        self._is_trying = False
+        if owner not in self._unapplied:
+            self._finish_chunk(owner)
 
     def _is_absent(self, view: str, changes: list[RowChange], name: str, key: TableKey) -> bool:
         """Return whether the source lacks `key` in the view `name`. It lacks the old keys of `changes`."""
@@ -150,11 +185,11 @@ class RowWriter:
         self.rows = list({row[:2]: row for row in self.rows}.values())
         self._row_count = max(len(self.rows), CHUNK_ROW_COUNT)
 
-    def _acquire_locks(self, locks: LockSet, peer_lock_holders: list[LockOwner]) -> bool:
+    def _acquire_locks(self, owner: LockOwner, locks: LockSet, peer_lock_holders: list[LockOwner]) -> bool:
         if any(holder.held_locks for holder in peer_lock_holders):
-            self._locks.grant(self._owner, locks | {PEER_LOCK: READ})
+            self._locks.grant(owner, locks | {PEER_LOCK: READ})
             return True
-        return self._locks.acquire(self._owner, locks)
+        return self._locks.acquire(owner, locks)
 
     def _postpone_deletions(self, rows: list[tuple[str, Row, Row | None]]) -> bool:
         """Return False if each deletion among `rows`, which begin `self.rows`, was postponed before."""
@@ -171,10 +206,10 @@ class RowWriter:
             self.refused_count += 1
             self.refusal_cause = cause
 
-    def _finish_chunk(self) -> None:
-        self._is_busy = False
+    def _finish_chunk(self, owner: LockOwner) -> None:
+        self._unapplied.pop(owner, None)
         self._history.reader_count -= 1
-        self._locks.release(self._owner)
+        self._locks.release(owner)
 
 
 def describe_refusal(trial: Trial, is_join: bool) -> str:
@@ -230,6 +265,9 @@ class CopyReceiver:
         """The answer to the latest request."""
         self.were_digests_equal = False
         self.is_caught_up = False
+        self._is_chunk_added = False
+        """The writer has the rows of `chunk`. It gets them once it has written those of the previous one."""
+        self._retry_ticks = _RETRY_TICKS
         self._switch: AttemptId | None = None
         self._is_buffering, self._buffered_byte_count = request.is_proposed, 0
         self._send_request(request)
@@ -240,9 +278,7 @@ class CopyReceiver:
     def handle_chunk(self, sender: str, chunk: CopyChunk) -> None:
         expected = (self.source, self._request.session, self._request.sequence)
         if self.chunk is None and (sender, chunk.session, chunk.sequence) == expected:
-            self.chunk = chunk
-            self.writer.add_chunk(chunk, self.queue.copy.tables)
-            self._buffered_byte_count += len(msgpack.encode(chunk.rows)) if self._is_buffering else 0
+            self.chunk, self._is_chunk_added = chunk, False
             if chunk.sequence == 0 and chunk.state is CopyState.RUNNING:
                 self.were_digests_equal = not chunk.ranges
                 self.is_caught_up = self._request.needs_key_history
@@ -254,24 +290,27 @@ class CopyReceiver:
         if switch != self._switch:
             self._switch = switch
             queue.keys.update(dict.fromkeys(self.writer.refused_keys))
-        if chunk is None:
-            if self._clock.tick - self._request_tick >= _RETRY_TICKS:
-                self._send_request(request)
+        if self._clock.tick - self._request_tick >= self._retry_ticks:
+            self._repeat_request()
+        if not self._write_rows(switch) or chunk is None:
             return False
-        if len(self.writer.rows) > MAX_BUFFERED_ROW_COUNT or self._buffered_byte_count > _MAX_BUFFERED_BYTES:
-            self._stop_buffering()
-        is_written = self._is_buffering or self.writer.write_rows(
-            queue.copy, is_join=request.is_proposed, has_peer_lock=switch is not None
-        )
-        if not is_written or self.has_ended():
+        if not self._is_chunk_added:
+            self._is_chunk_added = True
+            self.writer.add_chunk(chunk, queue.copy.tables)
+            self._buffered_byte_count += len(msgpack.encode(chunk.rows)) if self._is_buffering else 0
+            if chunk.rows and chunk.state is CopyState.RUNNING:  # The source reads while this member writes.
+                self._send_request(replace(request, sequence=request.sequence + 1, digests={}, keys=[]))
+            if not self._write_rows(switch) or self.chunk is None:
+                return False
+        if self.has_ended() or self.writer.is_applying:
             return False
         is_source_drained = chunk.state is CopyState.DRAINED
-        keys = queue.take_keys() if is_source_drained else []
+        keys = queue.take_keys(MAX_CHUNK_ROW_COUNT) if is_source_drained else []
         if is_source_drained and not keys and queue.is_drained():
             if self._stop_buffering():
                 return self.advance_copy(switch)
             queue.keys.update(dict.fromkeys(self.writer.postponed_keys))
-            keys, self.writer.postponed_keys = queue.take_keys(), []
+            keys, self.writer.postponed_keys = queue.take_keys(MAX_CHUNK_ROW_COUNT), []
         if is_source_drained and not keys:
             self.is_caught_up |= queue.is_drained()
             if switch is not None and chunk.switch == switch and queue.is_drained():
@@ -280,6 +319,22 @@ class CopyReceiver:
                 return False
         self._send_request(replace(request, sequence=request.sequence + 1, digests={}, keys=keys))
         return False
+
+    def _write_rows(self, switch: AttemptId | None) -> bool:
+        """Return whether the writer can take another chunk."""
+        if len(self.writer.rows) > MAX_BUFFERED_ROW_COUNT or self._buffered_byte_count > _MAX_BUFFERED_BYTES:
+            self._stop_buffering()
+        return self._is_buffering or self.writer.write_rows(
+            self.queue.copy, is_join=self._request.is_proposed, has_peer_lock=switch is not None
+        )
+
+    def _repeat_request(self) -> None:
+        """Each repetition brings another copy of the chunk, so they become rarer."""
+        request = self._request
+        if self.chunk is not None:
+            request = replace(request, sequence=_KEEPALIVE_SEQUENCE, digests={}, keys=[])
+        self._request_tick, self._retry_ticks = self._clock.tick, min(2 * self._retry_ticks, _MAX_RETRY_TICKS)
+        self._outbox.send(self.source, request)
 
     def _stop_buffering(self) -> bool:
         """Return False if it has stopped before."""
@@ -290,6 +345,7 @@ class CopyReceiver:
 
     def _send_request(self, request: CopyRequest) -> None:
         self._request, self._request_tick, self.chunk = request, self._clock.tick, None
+        self._retry_ticks = _RETRY_TICKS
         self._outbox.send(self.source, request)
 
 

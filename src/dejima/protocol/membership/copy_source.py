@@ -17,7 +17,7 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.key_queue import KeyQueue
+from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, MAX_CHUNK_ROW_COUNT, KeyQueue
 from dejima.protocol.membership.tracking import TrackedCopy
 from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
 from dejima.protocol.outbox import Outbox
@@ -35,6 +35,8 @@ class _Session:
     queue: KeyQueue | None = None
     chunk: CopyChunk | None = None
     """The answer to `request`."""
+    row_count: int = CHUNK_ROW_COUNT
+    """Of the next chunk, so that it has about `_MAX_CHUNK_BYTES` at most."""
     is_reading: bool = False
     rows: list[tuple[str, Row, Row | None]] | None = None
     """Read for the next chunk."""
@@ -80,9 +82,9 @@ class CopySource:
             session.queue.keys.update(
                 {key: None for key in request.keys if key[0] in session.queue.copy.tables}
             )
-        elif request.sequence == session.request.sequence:
+        elif request.sequence <= session.request.sequence:
             session.contact_tick = tick
-            if session.chunk is not None:
+            if session.chunk is not None and request.sequence == session.request.sequence:
                 self._outbox.send(sender, session.chunk)
 
     def end_sessions(self, group: str) -> None:
@@ -132,7 +134,7 @@ class CopySource:
                 return chunk
             queue.add_ranges(self._scans, chunk.ranges)
             return chunk
-        if session.rows is None and (keys := queue.take_keys()):
+        if session.rows is None and (keys := queue.take_keys(session.row_count)):
             session.is_reading = True
             self._jobs.run_procedure(self._read_rows(session, queue, keys))
             return None
@@ -154,13 +156,13 @@ class CopySource:
             return None
 
     def _read_rows(self, session: _Session, queue: KeyQueue, keys: list[TableKey]) -> Procedure[None]:
-        view, chunk_rows, byte_count = queue.copy.view, [], 0
-        rows: list[Row | None] | None = yield ReadSharedRows(view, keys)
-        for key, row in zip(keys, rows or (), strict=False):
-            if byte_count < _MAX_CHUNK_BYTES:
-                chunk_rows.append((*key, row))
-                byte_count += len(msgpack.encode(row))
+        rows: list[Row | None] | None = yield ReadSharedRows(queue.copy.view, keys)
         queue.has_read_error |= rows is None
+        chunk_rows = [(table, key, row) for (table, key), row in zip(keys, rows or (), strict=False)]
+        while (byte_count := len(msgpack.encode(chunk_rows))) > 2 * _MAX_CHUNK_BYTES and len(chunk_rows) > 1:
+            del chunk_rows[len(chunk_rows) // 2 :]
+        fitting_count = max(len(chunk_rows) * _MAX_CHUNK_BYTES // byte_count, 1)
+        session.row_count = min(2 * session.row_count, fitting_count, MAX_CHUNK_ROW_COUNT)
         session.is_reading, session.rows = False, chunk_rows
         queue.keys.update(dict.fromkeys(keys[len(chunk_rows) :]))
 

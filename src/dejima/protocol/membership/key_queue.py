@@ -8,6 +8,8 @@ from dejima.engine.copies.scans import Scan, ScanError, ScanRunner, TableKey, li
 from dejima.protocol.membership.tracking import TrackedCopy
 
 CHUNK_ROW_COUNT = 256
+"""Of a first chunk. Later ones double up to `MAX_CHUNK_ROW_COUNT`."""
+MAX_CHUNK_ROW_COUNT = 4096
 
 
 class KeyQueue:
@@ -33,10 +35,10 @@ class KeyQueue:
     def is_drained(self) -> bool:
         return self._scan is None and not self.keys
 
-    def take_keys(self) -> list[TableKey]:
-        if self._scan is not None and len(self.keys) < CHUNK_ROW_COUNT:
+    def take_keys(self, max_count: int) -> list[TableKey]:
+        if self._scan is not None and len(self.keys) < max_count:
             self._read_scan(self._scan)
-        keys = list(islice(self.keys, CHUNK_ROW_COUNT))
+        keys = list(islice(self.keys, max_count))
         for key in keys:
             del self.keys[key]
         return keys
