@@ -45,13 +45,14 @@ def connection(postgresql_url):
         yield connection
 
 
-@pytest.fixture(params=["cached_copy", "batch", "session_replay"])
+@pytest.fixture(params=["cached_copy", "batch", "session_replay", "replay_and_query"])
 def steps(request, member):
     """They set the fare of row 1 to 500."""
     return {
         "cached_copy": [build_update(3, 500)],
         "batch": [build_update(3, 4), build_update(4, 500)],
         "session_replay": [Step([("cab", (1, 3, "a"), (1, 500, "a"))])],
+        "replay_and_query": [Step([("cab", (1, 3, "a"), (1, 500, "a"))], [Statement("SELECT 1")])],
     }[request.param]
 
 

@@ -158,12 +158,12 @@ def member(postgresql_url):
         yield member
 
 
-@pytest.mark.parametrize(("rows", "expected_count"), [([(1, 5, "a")], 1), ([(2, 2, "b"), (3, 3, "c")], 2)])
-def test_only_the_schema_check_and_uncached_rows_take_a_round_trip(member, rows, expected_count):
+@pytest.mark.parametrize("rows", [[(1, 5, "a")], [(2, 2, "b"), (3, 3, "c")]], ids=["cached", "uncached"])
+def test_schema_check_and_uncached_rows_share_one_round_trip(member, rows):
     round_trip_count = member.database.trial_connection.round_trip_count
     trial = member.database.run_trial([build_update(row, (row[0], 9, row[2])) for row in rows])
     assert len(trial.operations) == len(rows)
-    assert member.database.trial_connection.round_trip_count == round_trip_count + expected_count
+    assert member.database.trial_connection.round_trip_count == round_trip_count + 1
 
 
 def test_copies_of_an_uncached_hot_row_between_statements_run_no_sql(member, monkeypatch):

@@ -172,9 +172,9 @@ def test_replay_with_triggers_off_has_its_own_connection(database, switched_conn
     assert len(switched_connections - {database.trial_connection}) == len(switched_connections) == 1
 
 
-def test_replayed_step_adds_only_the_schema_check_to_its_batch(database):
+def test_schema_check_of_a_replayed_step_joins_the_round_trip_of_its_batch(database):
     steps = build_steps(database, 10)
-    assert run_trials(database, [steps["replay"]], [steps["one_statement"]])[1] == 2
+    assert run_trials(database, [steps["replay"]], [steps["one_statement"]])[1] == 1
 
 
 def test_forbidden_statement_never_runs(database):

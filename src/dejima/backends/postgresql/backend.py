@@ -228,8 +228,10 @@ class PostgresqlBackend:
         """Run queries in a trial of their own, with the result of `TrialState.execute_batch`."""
         try:
             self.begin_trial(())
+            runner = self.get_runner()
+            runner.is_single_request = True
             with _translate_errors():
-                return _get_state().execute_batch(calls)
+                return runner.execute_batch(calls)
         finally:
             self.end_trial()
 
@@ -263,7 +265,7 @@ class PostgresqlBackend:
         self.begin_trial(())
         try:
             runner = self.get_runner()
-            runner.may_roll_back = runner.is_single_statement = True
+            runner.may_roll_back = runner.is_single_request = True
             return self.fetch_rows(statement, parameters)
         finally:
             self.end_trial()

@@ -84,6 +84,7 @@ _TIME_LITERAL_PATTERN = re.compile(r"'[^']*\b(now|today|tomorrow|yesterday)\b(?!
 _FATAL_ERROR = int(pq.ExecStatus.FATAL_ERROR)
 _SEVERITY = pq.DiagnosticField.SEVERITY_NONLOCALIZED
 _PIPELINE_SYNC = int(pq.ExecStatus.PIPELINE_SYNC)
+_BAD_CONNECTION = int(pq.ConnStatus.BAD)
 
 
 class Command(Struct, gc=False):
@@ -260,7 +261,7 @@ class Connection:
     def open_session(self) -> Iterator[Session]:
         """Yield psycopg's own interface, which blocks the thread."""
         try:
-            self._discard_results()
+            self._read_until_sync()
             self.libpq.exit_pipeline_mode()
             self._session.detect_failover, self._probe_time = self._detect_failover, time.monotonic()
             try:
@@ -287,7 +288,7 @@ class Connection:
             self.on_wait = on_wait
 
     def is_closed(self) -> bool:
-        return self._session.closed
+        return self.libpq.status == _BAD_CONNECTION
 
     def change_settings(self, settings: Mapping[str, str]) -> None:
         self.execute_command(*build_settings_call(settings))
@@ -307,6 +308,14 @@ class Connection:
             )
         return command
 
+    def prepare_call(self, call: Call) -> Call:
+        """Return a result of `build_call` as a prepared call, which `trim_commands` leaves valid."""
+        self.execute_queue()
+        try:
+            return self._prepare_command(call[0].sql.decode(), []), call[1]
+        except psycopg.OperationalError as error:
+            raise self._fail(error) from None
+
     def trim_commands(self, max_count: int = _MAX_COMMAND_COUNT) -> None:
         """Deallocate the oldest cached commands. No transaction may be open."""
         while len(self._commands) > max_count:
@@ -319,7 +328,7 @@ class Connection:
         A failure leaves an open transaction usable.
         """
         libpq, name = self.libpq, b"dejima_%d" % next(self._command_numbers)
-        self._discard_results()
+        self._read_until_sync()
         is_in_transaction = libpq.transaction_status != pq.TransactionStatus.IDLE
         while True:
             if is_in_transaction:
@@ -367,17 +376,20 @@ class Connection:
 
     def start_calls(self, calls: Sequence[Call]) -> None:
         """Send the queue and `calls`. Then call `read_rows` for each call, and always `finish_calls`."""
-        queued_count = len(self.queue)
+        libpq, queued_count = self.libpq, len(self.queue)
         self.queue += calls
         self.send_queue()
         self.round_trip_count += 1
         try:
             if self._unread_sync_count > 1:
-                self._discard_results(1)
-            for _ in range(queued_count):
-                while (result := self._read_result()) is not None:
-                    if result.status == _FATAL_ERROR:
-                        raise self._build_error(result, was_queued=True)
+                self._read_until_sync(1)
+            while queued_count:
+                while libpq.is_busy():
+                    self._wait_for_server(needs_write=False)
+                if (result := libpq.get_result()) is None:
+                    queued_count -= 1
+                elif result.status == _FATAL_ERROR:
+                    raise self._build_error(result, was_queued=True)
         except psycopg.OperationalError as error:
             raise self._fail(error) from None
 
@@ -390,7 +402,6 @@ class Connection:
                 return collect_rows(self._stream_rows(command)), self._row_count
             rows: list[Row] = []
             while (result := self._read_result()) is not None:
-                self._row_count = self._check_result(result).command_tuples or 0
                 if command.decoders:
                     rows += decode_rows(command, result)
             return rows, self._row_count
@@ -403,7 +414,7 @@ class Connection:
     def finish_calls(self) -> None:
         """Discard the unread results, and wait for the end of the round trip."""
         try:
-            self._discard_results()
+            self._read_until_sync()
         except psycopg.OperationalError as error:
             raise self._fail(error) from None
 
@@ -435,21 +446,18 @@ class Connection:
         """
         libpq = self.libpq
         try:
-            if not blocks:
+            if blocks:
+                self._read_until_sync(0, results)
+            else:
                 libpq.consume_input()
                 limit = InputLimit(MAX_RESULT_BYTES)
-            while self._unread_sync_count:
-                if not blocks and libpq.is_busy():
-                    if limit.is_exceeded():
-                        raise psycopg.OperationalError("a row exceeds the limit of a result")
-                    return False
-                if (result := self._skip_result()) is None:
-                    continue
-                results.append(result)
-                if result.status == _FATAL_ERROR:
-                    self._queued_error = self._queued_error or self._build_error(result, was_queued=True)
+                self._read_until_sync(0, results, blocks=False)
+                if self._unread_sync_count and limit.is_exceeded():
+                    raise psycopg.OperationalError("a row exceeds the limit of a result")
         except psycopg.OperationalError as error:
             raise self._fail(error) from None
+        if self._unread_sync_count:
+            return False
         self.round_trip_count += 1
         queued_error, self._queued_error = self._queued_error, None
         if queued_error is not None:
@@ -459,7 +467,6 @@ class Connection:
     def _stream_rows(self, command: Command) -> Iterator[Row]:
         limit = self._limit
         while (result := self._read_result()) is not None:
-            self._row_count = self._check_result(result).command_tuples or 0
             # `InputLimit` misses a buffer in reused memory. Only a row that needed a wait can be large.
             if self._limit is not limit and (limit := self._limit) and result.ntuples:
                 values = (result.get_value(0, index) or b"" for index in range(result.nfields))
@@ -468,12 +475,14 @@ class Connection:
             yield from decode_rows(command, result)
 
     def _read_result(self) -> pq.abc.PGresult | None:
+        """Return the next result of the current call, or None after its last. Raise its error."""
         libpq = self.libpq
         while libpq.is_busy():
             self._wait_for_server(needs_write=False)
-        result = libpq.get_result()
-        if result is not None and result.status == _FATAL_ERROR and result.error_field(_SEVERITY) != b"ERROR":
-            raise psycopg.OperationalError(result.get_error_message())
+        if (result := libpq.get_result()) is not None:
+            if result.status == _FATAL_ERROR:
+                raise self._build_error(result, was_queued=False)
+            self._row_count = result.command_tuples or 0
         return result
 
     def _wait_for_server(self, *, needs_write: bool) -> None:
@@ -498,28 +507,37 @@ class Connection:
         self._probe_time = time.monotonic()
         return is_replaced
 
-    def _discard_results(self, remaining_sync_count: int = 0) -> None:
-        while self._unread_sync_count > remaining_sync_count:
-            self._skip_result()
-
-    def _skip_result(self) -> pq.abc.PGresult | None:
-        result = self._read_result()
-        if result is not None and result.status == _PIPELINE_SYNC:
-            self._unread_sync_count -= 1
-        elif self.libpq.status:
-            raise psycopg.OperationalError("the server closed the connection")
-        return result
+    def _read_until_sync(
+        self, remaining_count: int = 0, results: list[pq.abc.PGresult] | None = None, *, blocks: bool = True
+    ) -> None:
+        """Read until only `remaining_count` round trips are unfinished. Without `results`, ignore errors."""
+        libpq = self.libpq
+        while self._unread_sync_count > remaining_count:
+            if libpq.is_busy():
+                if not blocks:
+                    return
+                self._wait_for_server(needs_write=False)
+            elif (result := libpq.get_result()) is None:
+                if libpq.status:
+                    raise psycopg.OperationalError("the server closed the connection")
+            else:
+                if (status := result.status) == _PIPELINE_SYNC:
+                    self._unread_sync_count -= 1
+                elif status == _FATAL_ERROR:
+                    error = self._build_error(result, was_queued=True)
+                    if results is not None:
+                        self._queued_error = self._queued_error or error
+                if results is not None:
+                    results.append(result)
 
     def _fail(self, error: psycopg.OperationalError) -> DatabaseUnavailableError:
         self.close()
         return DatabaseUnavailableError(str(error))
 
-    def _check_result(self, result: pq.abc.PGresult) -> pq.abc.PGresult:
-        if result.status == _FATAL_ERROR:
-            raise self._build_error(result, was_queued=False)
-        return result
-
     def _build_error(self, result: pq.abc.PGresult, *, was_queued: bool) -> ServerError:
+        """Raise `psycopg.OperationalError` if the error has ended the connection."""
+        if result.error_field(_SEVERITY) != b"ERROR":
+            raise psycopg.OperationalError(result.get_error_message())
         return ServerError(result, was_queued=was_queued, elapsed_seconds=time.monotonic() - self.send_time)
 
     def cancel_command(self) -> None:

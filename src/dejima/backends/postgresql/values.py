@@ -99,6 +99,10 @@ def encode_parameters(keys: Sequence[Any], parameters: Any) -> tuple[tuple[int, 
             type_oids.append(INT4_OID if -(2**31) <= value < 2**31 else INT8_OID)
             texts.append(b"%d" % value)
             continue
+        if type(value) is str and value.isascii() and "\0" not in value:
+            type_oids.append(UNKNOWN_OID)
+            texts.append(value.encode())
+            continue
         try:
             type_oid, text = _encode_value(value)
         except ValueError as error:

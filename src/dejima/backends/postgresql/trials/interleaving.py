@@ -18,7 +18,6 @@ from dejima.backends.postgresql.errors import ServerError
 from dejima.backends.postgresql.statements import Query
 from dejima.backends.postgresql.trials.greenlet_pool import acquire_greenlet
 from dejima.backends.postgresql.trials.runner import QueryResult, TrialRunner, TrialState
-from dejima.backends.postgresql.trials.transaction import ROLLBACK
 from dejima.engine.backend import Operation
 from dejima.engine.interface import Step, StepResult
 from dejima.engine.refusals import StepError, collect_result_rows
@@ -246,7 +245,7 @@ class InterleavedBatch:
                 assert each.request is not None
                 self._runner.queue_claim_lock(each.request[0])
             try:
-                self._runner.connection.start_calls([*calls, ROLLBACK] if rolls_back else calls)
+                self._runner.start_calls(calls, rolls_back=rolls_back)
                 for task, task_calls in zip(tasks, call_lists, strict=True):
                     if len(task_calls) > 1:
                         self._runner.read_result(task_calls[0][0], None, task)

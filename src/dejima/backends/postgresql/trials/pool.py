@@ -1,15 +1,15 @@
 """The connections on which trials run."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from contextvars import ContextVar
-from weakref import WeakSet
+from functools import lru_cache
 
 from dejima.backends.postgresql.apply.store import PostgresqlStore, check_writer_session
 from dejima.backends.postgresql.attachment import Attachment
 from dejima.backends.postgresql.catalog.schema import MemberSchema
 from dejima.backends.postgresql.catalog.schema_monitor import SchemaMonitor
-from dejima.backends.postgresql.connection import Connection, build_call
+from dejima.backends.postgresql.connection import Connection
 from dejima.backends.postgresql.reader import SharedViews
 from dejima.backends.postgresql.schema.installation import LOCK_HOLDER_SETTINGS
 from dejima.backends.postgresql.schema.triggers import CONFIRMATION_SECRET
@@ -18,17 +18,20 @@ from dejima.backends.postgresql.trials.audit import Auditor
 from dejima.backends.postgresql.trials.capture import Capture
 from dejima.backends.postgresql.trials.notifications import build_notify_settings
 from dejima.backends.postgresql.trials.runner import TrialRunner, build_trial_settings
-from dejima.backends.postgresql.trials.transaction import TrialTransaction
+from dejima.backends.postgresql.trials.transaction import TableCheck, TrialTransaction
 from dejima.engine.chunks.memory import MemoryBudget
 from dejima.errors import DatabaseUnavailableError, StorageError
 
 MAX_CONNECTION_COUNT = 4
+_LOCK_SQL_CACHE_SIZE = 256
 _PINNED_SETTINGS_SQL = (
     "SELECT name, current_setting(name) FROM unnest('{search_path,TimeZone}'::text[]) AS name"
 )
 """The compiled rules depend on these, so a later change of the server's defaults must not affect them."""
 
 _switches_role = ContextVar("switches_role", default=False)
+current_check: ContextVar[TableCheck | None] = ContextVar("current_check", default=None)
+"""It joins the first round trip of the trials that run in this context."""
 
 
 class RunnerPool:
@@ -59,12 +62,11 @@ class RunnerPool:
         self.runners: list[TrialRunner] = []
         self._used_runners: set[TrialRunner] = set()
         self._last_released_runner: TrialRunner | None = None
-        self._runners_without_views: WeakSet[TrialRunner] = WeakSet()
-        """A later connection opens under load, when defining hundreds of unused views would delay it."""
         self._needs_views = False
         self._view_type_oids: dict[str, list[int]] = {}
         self._pinned_settings: dict[str, str] = dict(store.connection.fetch_rows(_PINNED_SETTINGS_SQL))
         store.connection.change_settings(self._pinned_settings)
+        self.get_lock_sql = lru_cache(_LOCK_SQL_CACHE_SIZE)(self._build_lock_sql)
         self._url = url
         self._schema = schema
         self._store = store
@@ -91,33 +93,39 @@ class RunnerPool:
 
     def acquire_runner(self) -> TrialRunner:
         """Return the oldest unused runner, whose caches are the warmest."""
-        if not self._used_runners:
-            self._wait_for_last_rollback()
-        unused = [runner for runner in self.runners if runner not in self._used_runners]
-        switches_role = _switches_role.get()
-        suitable = [runner for runner in unused if runner.switches_role is switches_role]
-        if suitable or (unused and len(self.runners) >= MAX_CONNECTION_COUNT):
-            runner = (suitable or unused)[0]
+        switches_role, last_runner = _switches_role.get(), self._last_released_runner
+        if last_runner and last_runner.switches_role is not switches_role and not self._used_runners:
+            self._wait_for_rollback(last_runner)
+        for runner in self.runners:
+            if runner.switches_role is switches_role and runner not in self._used_runners:
+                break
         else:
-            self.runners.append(runner := self._open_runner())
-            runner.switches_role = switches_role
-            self.on_open()
-            if self.shared_views:
-                self._runners_without_views.add(runner)
+            runner = self._find_other_runner(switches_role)
         self._used_runners.add(runner)
-        if runner in self._runners_without_views and (self._needs_views or self.auditor.has_complex_code()):
+        check = current_check.get()
+        runner.transaction.table_check = None if check is None or check.has_succeeded else check
+        if runner.lacks_views and (self._needs_views or self.auditor.has_complex_code()):
             with ExitStack() as cleanup:
                 cleanup.callback(self.release_runner, runner)
                 for name, definition in self.shared_views.items():
                     create_shared_view(runner.connection, name, *definition)
-                self._runners_without_views.remove(runner)
+                runner.lacks_views = False
                 cleanup.pop_all()
         return runner
 
-    def _wait_for_last_rollback(self) -> None:
+    def _find_other_runner(self, switches_role: bool) -> TrialRunner:
+        """Return a new runner or, at `MAX_CONNECTION_COUNT`, an unused one of the other kind."""
+        unused = [runner for runner in self.runners if runner not in self._used_runners]
+        if unused and len(self.runners) >= MAX_CONNECTION_COUNT:
+            return unused[0]
+        self.runners.append(runner := self._open_runner())
+        runner.switches_role, runner.lacks_views = switches_role, bool(self.shared_views)
+        self.on_open()
+        return runner
+
+    def _wait_for_rollback(self, runner: TrialRunner) -> None:
         """Keep a trial from meeting the row locks of its predecessor on the other kind of connection."""
-        runner = self._last_released_runner
-        if runner is None or runner.switches_role is _switches_role.get() or runner.connection.is_closed():
+        if runner.connection.is_closed():
             return
         self._used_runners.add(runner)
         try:
@@ -142,17 +150,28 @@ class RunnerPool:
             with self.use_connection() as connection:
                 connection.fetch_rows(self.monitor.sentinel_sql)
 
-    def try_table_locks(self, tables: Iterable[str]) -> bool:
-        """Take and release a writer's lock on `tables`. After True, `monitor` has noticed their changes."""
-        names = ", ".join(f"ONLY {self._schema.tables[name].sql_name}" for name in tables)
-        with suppress(StorageError), ExitStack() as cleanup:
-            cleanup.callback(self.release_runner, runner := self.acquire_runner())
-            sentinel_call = runner.connection.bind_values(self.monitor.sentinel_sql)
+    def _build_lock_sql(self, tables: frozenset[str]) -> str:
+        names = ", ".join(f"ONLY {self._schema.tables[name].sql_name}" for name in sorted(tables))
+        return f"LOCK {names} IN ROW EXCLUSIVE MODE"
+
+    def try_table_locks(self, tables: frozenset[str]) -> bool:
+        """Run the `TableCheck` of `tables` in a round trip of its own. Return whether it has succeeded."""
+        runner = None
+        try:
+            runner = self.acquire_runner()
+            runner.transaction.table_check = TableCheck(self.get_lock_sql(tables))
             runner.transaction.queue_begin()
-            runner.connection.queue += [build_call(f"LOCK {names} IN ROW EXCLUSIVE MODE"), sentinel_call]
-            runner.connection.execute_queue()
+            try:
+                runner.start_calls([], rolls_back=True)
+            finally:
+                runner.connection.finish_calls()
+            runner.transaction.record_rollback()
             return True
-        return False
+        except StorageError:
+            return False
+        finally:
+            if runner:
+                self.release_runner(runner)
 
     def list_backend_pids(self) -> list[int]:
         return [runner.connection.backend_pid for runner in self.runners]
@@ -160,16 +179,18 @@ class RunnerPool:
     def require_shared_views(self) -> bool:
         """Define the views on each connection from now on. Return whether a used connection lacks them."""
         self._needs_views = True
-        return any(runner in self._runners_without_views for runner in self._used_runners)
+        return any(runner.lacks_views for runner in self._used_runners)
 
     def release_runner(self, runner: TrialRunner) -> None:
-        if not runner.connection.is_closed():
-            with suppress(DatabaseUnavailableError):
+        try:
+            if not (is_closed := runner.connection.is_closed()):
                 runner.end_trial()
                 runner.connection.trim_commands()
+        except DatabaseUnavailableError:
+            is_closed = runner.connection.is_closed()
         self._used_runners.remove(runner)
         self._last_released_runner = runner
-        if runner.connection.is_closed():
+        if is_closed:
             self.close_unused_runners()
 
     @contextmanager
@@ -187,8 +208,8 @@ class RunnerPool:
         with ExitStack() as cleanup:
             cleanup.callback(connection.close)
             check_writer_session(connection, self._store.session_key)
+            transaction = TrialTransaction(connection, self._store.replayer, self.monitor, self.auditor)
             cleanup.pop_all()
-        transaction = TrialTransaction(connection, self._store.replayer, self.monitor, self.auditor)
         return TrialRunner(
             connection, transaction, self.create_capture(needs_confirmation=False), self.auditor, self.monitor
         )

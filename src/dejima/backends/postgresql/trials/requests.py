@@ -1,7 +1,8 @@
 """Chooses how each trial of a job runs: on cached rows, interleaved with others, or alone."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
+from operator import itemgetter
 
 from dejima.backends.postgresql.backend import PostgresqlBackend
 from dejima.backends.postgresql.catalog.tables import StoredTable
@@ -9,8 +10,9 @@ from dejima.backends.postgresql.connection import Connection
 from dejima.backends.postgresql.errors import translate_error
 from dejima.backends.postgresql.trials.checked_copies import CheckedCopyRunner
 from dejima.backends.postgresql.trials.column_copies import CachedCopyRunner, has_repeated_rows
-from dejima.backends.postgresql.trials.pool import RunnerPool
+from dejima.backends.postgresql.trials.pool import RunnerPool, current_check
 from dejima.backends.postgresql.trials.scheduling import StepScheduler
+from dejima.backends.postgresql.trials.transaction import TableCheck
 from dejima.engine.claims import runner as claims
 from dejima.engine.claims.detection import iterate_claim_runners
 from dejima.engine.interface import Refused, Step, Trial, TrialRequest
@@ -23,6 +25,8 @@ from dejima.engine.steps.runner import StepRunner
 from dejima.errors import StorageError
 from dejima.model.changes import LockSet
 from dejima.model.transactions import Status
+
+_get_table = itemgetter(0)
 
 
 class RequestRunner:
@@ -38,6 +42,7 @@ class RequestRunner:
     ) -> None:
         self._peer, self._backend, self._pool = peer, backend, pool
         self._runner, self._executor = runner, executor
+        self._table_names = frozenset(backend.layouts)
         self._scheduler = StepScheduler(backend, runner, executor)
         self.copies = CachedCopyRunner(
             runner, executor, predictor, tables, self._scheduler, pool.monitor.needs_server_write
@@ -45,8 +50,31 @@ class RequestRunner:
         self._checked_copies = CheckedCopyRunner(peer, self.copies, executor, backend, predictor)
 
     def run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
+        """Run `requests`, and find the direct changes of the tables that they change without the server.
+
+        That `TableCheck` joins their first round trip. They run again if its result affects them.
+        """
+        if not (tables := self._list_unwritten_tables(requests)):
+            return self._run_trials(requests)
+        monitor, check = self._pool.monitor, TableCheck(self._pool.get_lock_sql(tables))
+        written_tables = monitor.tables_with_new_checks | monitor.locked_tables
+        token = current_check.set(check)
+        try:
+            trials = self._run_trials(requests)
+        finally:
+            current_check.reset(token)
+        locked_tables = set()
+        if not (check.has_succeeded or self._pool.try_table_locks(tables)):
+            locked_tables = {name for name in tables if not self._pool.try_table_locks(frozenset([name]))}
+        self.check_schema_if_noticed()
+        monitor.locked_tables = monitor.locked_tables - tables | locked_tables
+        new_tables = (monitor.tables_with_new_checks | locked_tables) - written_tables
+        if check.was_queued is not check.has_succeeded or not new_tables.isdisjoint(tables):
+            return self._run_trials(requests)
+        return trials
+
+    def _run_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         """Try cached rows first, then one transaction for all remaining trials, and then one for each."""
-        self._check_unwritten_tables(requests)
         plans = [list(map(self.copies.find_plan, request.steps)) for request in requests]
         trials: dict[int, Trial] = {}
         if copy_indexes := [index for index, each in enumerate(plans) if all(each)]:
@@ -70,22 +98,16 @@ class RequestRunner:
                 trials |= self._run_as_sql(switching, plans)
         return [trials[index] for index in range(len(requests))]
 
-    def _check_unwritten_tables(self, requests: Sequence[TrialRequest]) -> None:
-        """Find the direct changes of the tables that `requests` may change without a write at the server."""
-        steps = (step for request in requests for step in request.steps)
-        tables = {name for step in steps for name in self._iterate_unwritten_tables(step)}
-        if not (tables := tables & self._backend.layouts.keys()):
-            return
-        locked_tables = set()
-        if not self._pool.try_table_locks(tables):
-            locked_tables = {name for name in tables if not self._pool.try_table_locks([name])}
-        self.check_schema_if_noticed()
-        self._pool.monitor.locked_tables = self._pool.monitor.locked_tables - tables | locked_tables
-
-    def _iterate_unwritten_tables(self, step: Step) -> Iterator[str]:
-        yield from (operation[0] for operation in step.replay or ())
-        if plan := self.copies.find_candidate_plan(step):
-            yield plan.table
+    def _list_unwritten_tables(self, requests: Sequence[TrialRequest]) -> frozenset[str]:
+        """Return the tables that `requests` may change without a write at the server."""
+        tables = set()
+        for request in requests:
+            for step in request.steps:
+                if step.replay:
+                    tables.update(map(_get_table, step.replay))
+                elif plan := self.copies.find_candidate_plan(step):
+                    tables.add(plan.table)
+        return self._table_names & tables
 
     def check_schema_if_noticed(self) -> None:
         """Raise `StepError` if the server has reported a change after which the peer must not write."""

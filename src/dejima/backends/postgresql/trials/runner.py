@@ -22,7 +22,7 @@ from dejima.backends.postgresql.statements import Query
 from dejima.backends.postgresql.trials.audit import ACTIVITY_SQL, Auditor, AuditScope
 from dejima.backends.postgresql.trials.capture import Capture, Spill
 from dejima.backends.postgresql.trials.origin import SET_ORIGIN_SQL
-from dejima.backends.postgresql.trials.transaction import ROLLBACK, TrialTransaction
+from dejima.backends.postgresql.trials.transaction import TrialTransaction
 from dejima.backends.postgresql.values import encode_parameters
 from dejima.engine import refusals
 from dejima.engine.backend import Operation
@@ -147,9 +147,12 @@ class TrialRunner(TrialState):
         self.auditor = auditor
         self.may_roll_back = False
         """A presumably last statement may end the server's transaction. A later one would replay it."""
-        self.is_single_statement = False
+        self.is_single_request = False
+        """The trial consists of one query or one batch."""
         self.switches_role = False
         """See `RunnerPool.expect_role_switch`."""
+        self.lacks_views = False
+        """A later connection opens under load, when defining hundreds of unused views would delay it."""
         self._monitor = monitor
         self._capture = capture
         capture.get_handler_functions = auditor.get_handler_functions
@@ -202,16 +205,18 @@ class TrialRunner(TrialState):
         self.savepoints.clear()
         self._capture.spill = self.budget = self.origin_setting = None
         self.last_query, self.remaining_statement_count = None, 0
-        self.may_roll_back = self.is_single_statement = False
-        self.transaction.first_calls.clear()
-        self.transaction.queue_rollback()
+        self.may_roll_back = self.is_single_request = False
+        transaction = self.transaction
+        transaction.first_calls.clear()
+        if transaction.is_open or transaction.has_failed:
+            transaction.queue_rollback()
         if self.connection.queue:
             self.connection.send_queue()
 
     def execute_query(
         self, query: Query, parameters: Any, collect_rows: RowCollector | None = None
     ) -> QueryResult:
-        is_final = (self.is_single_statement or self.record_query(query)) and self.may_roll_back
+        is_final = (self.is_single_request or self.record_query(query)) and self.may_roll_back
         is_final &= not self._has_run_member_code  # Replay would not restore its settings.
         transaction, defers_replay = self.transaction, False
         try:
@@ -234,6 +239,7 @@ class TrialRunner(TrialState):
         return result
 
     def execute_batch(self, queries: Sequence[tuple[Query, Any]]) -> list[list[Row]] | None:
+        rolls_back = self.is_single_request
         try:
             if any(self.auditor.get_scope(query, self.connection) for query, _ in queries):
                 return None
@@ -243,7 +249,7 @@ class TrialRunner(TrialState):
                 self.queue_claim_lock(query)
             try:
                 self._queue_state()
-                self.connection.start_calls(calls)
+                self.start_calls(calls, rolls_back=rolls_back)
                 results = [self.read_result(command, None, self) for command, _ in calls]
             finally:
                 self.connection.finish_calls()
@@ -252,7 +258,10 @@ class TrialRunner(TrialState):
         except (ServerError, StepError) as error:
             self._record_failure(error)
             raise
-        self.transaction.sent_count = len(self.operations)
+        if rolls_back:
+            self.transaction.record_rollback()
+        else:
+            self.transaction.sent_count = len(self.operations)
         return [rows for _, rows, _, _ in results]
 
     def _record_failure(self, error: ServerError | StepError) -> None:
@@ -286,10 +295,17 @@ class TrialRunner(TrialState):
     ) -> QueryResult:
         try:
             self._queue_state(defers_replay)
-            self.connection.start_calls((call, ROLLBACK) if rolls_back else (call,))
+            self.start_calls([call], rolls_back=rolls_back)
             return self.read_result(call[0], collect_rows, self)
         finally:
             self.connection.finish_calls()
+
+    def start_calls(self, calls: list[Call], *, rolls_back: bool) -> None:
+        """Like `Connection.start_calls`. With `rolls_back`, the server's transaction ends after `calls`."""
+        transaction = self.transaction
+        self.connection.start_calls([*calls, transaction.rollback_call] if rolls_back else calls)
+        if transaction.table_check:
+            transaction.confirm_check()
 
     def read_result(
         self, command: Command, collect_rows: RowCollector | None, state: TrialState

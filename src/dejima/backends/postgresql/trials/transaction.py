@@ -4,6 +4,7 @@ A trial's state is its list of operations. BEGIN, savepoints, rollbacks and repl
 they are queued in front of the next statement.
 """
 
+from dataclasses import dataclass
 from time import monotonic
 
 from dejima.backends.postgresql.apply.replay import Replayer
@@ -22,6 +23,18 @@ _ENABLE_TRIGGERS = build_call("SET LOCAL session_replication_role = origin")
 _END_REPLAY = build_call(f"SET LOCAL {REPLAY_FLAG} = off")
 
 
+@dataclass(slots=True)
+class TableCheck:
+    """Takes a writer's lock on tables that trials change without a write at the server.
+
+    The sentinel follows the lock, so that the schema monitor has then noticed each change of those tables.
+    """
+
+    lock_sql: str
+    was_queued: bool = False
+    has_succeeded: bool = False
+
+
 class TrialTransaction:
     def __init__(
         self, connection: Connection, replayer: Replayer, monitor: SchemaMonitor, auditor: Auditor
@@ -37,6 +50,9 @@ class TrialTransaction:
         self.has_failed = False
         self.first_calls: list[Call] = []
         """They follow each BEGIN."""
+        self.table_check: TableCheck | None = None
+        """It follows each BEGIN, until `confirm_check`."""
+        self._begin_call, self.rollback_call = map(connection.prepare_call, (_BEGIN, ROLLBACK))
         self._sent_savepoints: list[int] = []
         self._connection = connection
         self._queue = connection.queue
@@ -46,12 +62,22 @@ class TrialTransaction:
 
     def queue_begin(self) -> None:
         if not self.is_open:
-            self._queue += (_BEGIN, self._get_sentinel_call(), *self.first_calls)
+            get_command, calls = self._connection.get_command, [self._begin_call]
+            if check := self.table_check:
+                calls.append((get_command(check.lock_sql), None))
+                check.was_queued = True
+            self._queue += (*calls, (get_command(self._monitor.sentinel_sql), None), *self.first_calls)
             self.is_open, self.begin_time = True, monotonic()
+
+    def confirm_check(self) -> None:
+        """Record that the calls of `queue_begin` have succeeded."""
+        if self.table_check:
+            self.table_check.has_succeeded, self.table_check = True, None
 
     def queue_state(self) -> None:
         """Queue the commands after which the server holds all `operations` and `savepoints`."""
-        self.queue_begin()
+        if not self.is_open:
+            self.queue_begin()
         if not self.operations:
             return
         sent_savepoints = self._sent_savepoints
@@ -105,7 +131,7 @@ class TrialTransaction:
     def queue_rollback(self) -> None:
         """End the server's transaction. `operations` stay, and `queue_state` would replay them."""
         if self.is_open:
-            self._queue[:] = [ROLLBACK]
+            self._queue[:] = [self.rollback_call]
         self.record_rollback()
 
     def record_rollback(self) -> None:
