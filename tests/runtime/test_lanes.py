@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import time
 from functools import partial
 
 import uvloop
@@ -44,6 +45,19 @@ def test_socket_wait_ends_at_its_timeout():
     reader, writer = socket.socketpair()
     with reader, writer:
         assert run_calls(1, partial(waiting.wait_for_socket, reader.fileno(), 0.01)) == [False]
+
+
+def test_socket_wait_has_its_own_timeout_after_a_shorter_or_longer_one():
+    def time_wait(first_timeout_seconds):
+        writer.send(b"x")
+        assert waiting.wait_for_socket(reader.fileno(), first_timeout_seconds)
+        reader.recv(1)
+        start_time = time.monotonic()
+        return waiting.wait_for_socket(reader.fileno(), 0.1), time.monotonic() - start_time > 0.09
+
+    reader, writer = socket.socketpair()
+    with reader, writer:
+        assert run_calls(1, partial(time_wait, 0.05), partial(time_wait, 600)) == [(False, True)] * 2
 
 
 def test_callback_may_be_called_before_the_lane_waits():
