@@ -24,7 +24,7 @@ from dejima.model.changes import Row
 MAX_DECIMAL_EXPONENT = 1000
 
 _TEXT_CACHE_SIZE = 1024
-_MAX_CACHED_TEXT_LENGTH = 1024
+MAX_CACHED_TEXT_LENGTH = 1024
 _DECIMAL_PATTERN = re.compile(r"[+-]?(\d+(\.\d*)?|\.\d+)([eE][+-]?\d+)?", re.ASCII)
 _SUBMICROSECOND_PATTERN = re.compile(r"[.,]\d{6}0*[1-9]")
 _DATE_BEFORE_OFFSET_PATTERN = re.compile(r"\d{4}-\d\d-\d\d(?= *[+Z]| +-)")
@@ -255,6 +255,10 @@ class RowCanonicalizer:
             for index, kind in enumerate(columns.values())
         ]
 
+    def get_text_converter(self, index: int) -> Callable[[str], Any]:
+        """Return the converter of column `index` for text of at most `MAX_CACHED_TEXT_LENGTH`."""
+        return self._conversions[index][2]
+
     def canonicalize_row(self, row: Row) -> Row:
         """Return `row` in canonical form, or raise `InvalidValueError` naming the column and the cause."""
         converted = None
@@ -263,7 +267,7 @@ class RowCanonicalizer:
                 value = row[index]
                 if type(value) is not expected_type and value is not None:
                     converted = converted or list(row)
-                    if type(value) is str and len(value) <= _MAX_CACHED_TEXT_LENGTH:
+                    if type(value) is str and len(value) <= MAX_CACHED_TEXT_LENGTH:
                         converted[index] = convert_text(value)
                     else:
                         converted[index] = canonicalize_value(value, self._columns[index][1])

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from decimal import Decimal
+from functools import lru_cache
 from typing import Any
 
 from psycopg.postgres import types
@@ -35,6 +36,7 @@ _TYPE_NAMES = {
 ARRAY_OIDS = frozenset(info.array_oid for info in types)
 _NUMBER_TYPES = {ColumnType.INTEGER, ColumnType.FLOAT, ColumnType.DECIMAL}
 _WHOLE_SECOND_LENGTH = len("2000-01-01T00:00:00")
+_INSTANT_CACHE_SIZE = 256
 _UTC_NAMES = ("UTC", "GMT", "Etc/UTC", "Etc/GMT")
 _COLUMN_TYPES = {types[name].oid: kind for kind, names in _TYPE_NAMES.items() for name in names}
 
@@ -44,7 +46,9 @@ def _decode_numeric(text: bytes) -> int | str:
     return int(text) if len(text) <= 18 and text.lstrip(b"-").isdigit() else text.decode()
 
 
+@lru_cache(_INSTANT_CACHE_SIZE)
 def _decode_instant(text: bytes) -> str:
+    """Several rows of a transaction have its time, and a row is captured again at its next change."""
     if text[-3:] == b"+00" and text[4:5] == b"-":  # The same result without parsing.
         local_time = text[:-3].decode().replace(" ", "T")
         return (

@@ -5,12 +5,18 @@ from functools import cache, lru_cache, partial
 from operator import itemgetter
 from typing import Any
 
+from dejima.config.model import ColumnType
 from dejima.engine.backend import Backend
 from dejima.engine.keys.reuse_markers import filter_reuse_markers
 from dejima.engine.shares import SharedView
 from dejima.engine.views.routing import Router
 from dejima.model.changes import Row, RowChange, collect_marked_keys, create_key_update_marker
-from dejima.model.values import ALWAYS_CANONICAL_TYPES
+from dejima.model.values import (
+    ALWAYS_CANONICAL_TYPES,
+    MAX_CACHED_TEXT_LENGTH,
+    InvalidValueError,
+    RowCanonicalizer,
+)
 from dejima.rules.codegen import build_function, format_tuple
 from dejima.rules.views.images import Branch, ImageColumn, RowExpression
 from dejima.sql.expressions.operators import UndefinedResultError
@@ -52,17 +58,30 @@ class ImageCompiler:
         names: dict[str, Any] = {}
         table = view.shared_table
         variables = {name: f"v{index}" for index, name in enumerate(table.columns)}
-        lines, checks = [], []
-        for (name, variable), output in zip(variables.items(), branch.outputs, strict=True):
+        canonicalizer = RowCanonicalizer(table.columns, self._backend.catalog.dialect)
+        lines, checks, values = [], [], []
+        for index, ((name, variable), output) in enumerate(
+            zip(variables.items(), branch.outputs, strict=True)
+        ):
             lines.append(f"{variable} = {self._format_value(output, columns, names)}")
-            kind = ALWAYS_CANONICAL_TYPES.get(table.columns[name])
-            check = f"type({variable}) is {kind.__name__}" if kind else "False"
+            values.append(variable)
+            if kind := ALWAYS_CANONICAL_TYPES.get(table.columns[name]):
+                check = f"type({variable}) is {kind.__name__}"
+            elif name in table.key or table.columns[name] is ColumnType.FLOAT:
+                check = "False"
+            else:
+                check = f"type({variable}) is str and len({variable}) <= {MAX_CACHED_TEXT_LENGTH}"
+                names[f"convert_{index}"] = canonicalizer.get_text_converter(index)
+                values[index] = f"None if {variable} is None else convert_{index}({variable})"
             checks.append(check if name in table.key else f"({check} or {variable} is None)")
+        raw_row = "image" if branch.outputs == columns else format_tuple(variables.values())
+        row = raw_row if values == list(variables.values()) else format_tuple(values)
+        names["InvalidValueError"] = InvalidValueError
         lines += [
-            f"row = {'image' if branch.outputs == columns else format_tuple(variables.values())}",
             f"if {' and '.join(checks)}:",
-            f"    return {format_tuple(variables[name] for name in table.key)}, row",
-            "return view.convert_row(row)",
+            f"    try: return {format_tuple(variables[name] for name in table.key)}, {row}",
+            "    except InvalidValueError: pass",
+            f"return view.convert_row({raw_row})",
         ]
         return self._build_function("image, view", lines, names, view.table, *table.columns.values())
 
@@ -95,31 +114,29 @@ def _compile_expression(expression: RowExpression, backend: Backend) -> Callable
     def fetch_value(*arguments: Any) -> Any:
         return backend.fetch_rows(prepare_statement(), dict(zip(indexes, arguments, strict=True)))[0][0]
 
-    fetch_cached_value = lru_cache(_EXPRESSION_CACHE_SIZE, typed=True)(fetch_value)
-
-    def query_value(*arguments: Any) -> Any:
-        """Most inputs, such as codes, repeat."""
-        return (fetch_cached_value if all(map(_is_cacheable, arguments)) else fetch_value)(*arguments)
-
     try:
         evaluate = compile_term(expression.term, indexes)
     except UndefinedResultError:
-        return query_value
+        compute_value = fetch_value
+    else:
 
-    def compute_value(*arguments: Any) -> Any:
-        try:
-            return evaluate(arguments, None)
-        except UndefinedResultError:
-            return query_value(*arguments)
+        def compute_value(*arguments: Any) -> Any:
+            try:
+                return evaluate(arguments, None)
+            except UndefinedResultError:
+                return fetch_value(*arguments)
 
-    return compute_value
+    compute_cached_value = lru_cache(_EXPRESSION_CACHE_SIZE, typed=True)(compute_value)
 
+    def get_value(*arguments: Any) -> Any:
+        """Most inputs, such as codes, repeat."""
+        for value in arguments:
+            kind = type(value)
+            if len(value) > _MAX_CACHED_VALUE_LENGTH if kind in (str, bytes) else kind is float and not value:
+                return compute_value(*arguments)  # A cache would not distinguish 0.0 from -0.0.
+        return compute_cached_value(*arguments)
 
-def _is_cacheable(value: Any) -> bool:
-    """A cache would not distinguish 0.0 from -0.0."""
-    if isinstance(value, str | bytes):
-        return len(value) <= _MAX_CACHED_VALUE_LENGTH
-    return type(value) is not float or value != 0
+    return get_value
 
 
 class Projection:

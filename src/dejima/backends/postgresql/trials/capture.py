@@ -38,6 +38,7 @@ _EVENTS = {ord(name[0]): (name,) for name in ("INSERT", "UPDATE", "DELETE")} | {
 _NOTIFICATION_TABLE = NOTIFICATION_TABLE.encode()
 _ROW_ID_SEPARATOR = b"+"
 _QUOTE = ord('"')
+_UNESCAPE_CODE = "".join(f".replace({2 * character!r}, {character!r})" for character in (b'"', b"\\"))
 _SQLSTATE, _TABLE, _MESSAGE, _DETAIL = (
     int(pq.DiagnosticField[name]) for name in ("SQLSTATE", "TABLE_NAME", "MESSAGE_PRIMARY", "MESSAGE_DETAIL")
 )
@@ -54,12 +55,9 @@ def build_effect_error(detail: str) -> StepError:
     return StepError(UNCAPTURED_EFFECT, message, detail, Status.INVALID)
 
 
-def _unquote_field(field: bytes) -> bytes:
-    return field[1:-1].replace(b'""', b'"').replace(b"\\\\", b"\\")
-
-
 def _format_decoding(field: str, index: int, decode: Decoder) -> str:
-    text = field if decode is int else f"unquote({field}) if {field}[0] == {_QUOTE} else {field}"
+    unquoted = f"{field}[1:-1]{_UNESCAPE_CODE}"
+    text = field if decode is int else f"{unquoted} if {field}[0] == {_QUOTE} else {field}"
     return f"(decode_{index}({text}) if {field} else None)"
 
 
@@ -69,9 +67,7 @@ class _ChangeDecoder:
     def __init__(self, name: str, type_oids: Sequence[int], sequence_count: int = 0) -> None:
         self.width = width = len(type_oids)
         decoders: list[Decoder] = [*map(get_decoder, type_oids), *[int] * sequence_count]
-        names = {f"decode_{index}": decode for index, decode in enumerate(decoders)} | {
-            "unquote": _unquote_field
-        }
+        names = {f"decode_{index}": decode for index, decode in enumerate(decoders)}
         old, new = ([f"{prefix}_{index}" for index in range(len(decoders))] for prefix in ("old", "new"))
         old_values, new_values = (
             list(map(_format_decoding, fields, count(), decoders)) for fields in (old, new)
@@ -232,7 +228,7 @@ class Capture:
             if message.startswith(b"M"):
                 self._merge_move(table, message[1:])
                 return
-            if not self._may_continue_move(table, message):
+            if (self.spill or self.packs_operations) and not self._may_continue_move(table, message):
                 self._pack_notices()
             notices.append((table, detail, message))
             self.budget.byte_count += self._estimate_bytes(code, table, message)
@@ -307,7 +303,7 @@ class Capture:
 
     def move_operations(self, operations: list[Operation]) -> list[Operation]:
         """Append the statement's row operations to `operations`, and return its writes to shared tables."""
-        if not (self.count_rows() or self.is_over_limit):
+        if not (self._row_notices or self._view_notices or self._spilled_count or self.is_over_limit):
             return []
         try:
             self._check_limits()
@@ -317,6 +313,8 @@ class Capture:
                 operations += part
             operations += self._decode_notices()
             self._taken_count = len(self._row_ids)
+            if not self._view_notices:
+                return []
             return [
                 self._get_decoder(VIEW_NOTICE, view).decode_change(change)
                 for view, _, change in self._view_notices
