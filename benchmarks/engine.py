@@ -42,6 +42,7 @@ PARAMETERS = {
         fleet_count=6,
         database=DatabaseKind.POSTGRESQL,
         profile=Profile.PRODUCTION,
+        sql_fraction=0.5,
     ),
     "chain": ChainParameters(),
     "chain-one-row": ChainParameters(keys=KeyDistribution.ONE_ROW),

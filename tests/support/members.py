@@ -1,5 +1,7 @@
 """A member's database, driven the way the protocol drives it."""
 
+from unittest.mock import patch
+
 from msgspec import msgpack
 
 from dejima.backends.connect import open_database
@@ -24,6 +26,16 @@ def have_conflict(first, second):
     """Whether the locks of two trials conflict."""
     modes = [(mode, second.locks.get(key, 0)) for key, mode in first.locks.items()]
     return any((left & READ and right & WRITE) or (left & WRITE and right & READ) for left, right in modes)
+
+
+def run_without_plans(database, requests):
+    """Return the trials of a PostgreSQL `database` whose general runner sends one statement at a time."""
+    with (
+        patch.object(database._runner, "planner", None),
+        patch.object(database.requests.copies, "find_plan", lambda *_, **__: None),
+        patch.object(database.requests._scheduler, "_can_interleave", False),
+    ):
+        return database.run_trials(requests)
 
 
 class Member:

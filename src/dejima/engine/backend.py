@@ -1,6 +1,6 @@
 """What the database-independent engine requires of one kind of database."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager
 from typing import TYPE_CHECKING, Any, Protocol, runtime_checkable
 
@@ -19,6 +19,9 @@ Operation = tuple[str, Row | None, Row | None]
 
 ViewWrite = tuple[Row | None, Row | None]
 """The (old, new) row that client SQL asks of a shared table, in declared column order."""
+
+PlannedCall = tuple[Any, Any]
+"""A prepared statement and its parameters. Both are None for a claim, which chooses its own statement."""
 
 
 class RowLayout(Struct, frozen=True):
@@ -150,4 +153,14 @@ class SupportsBatches(Protocol):
         """Like `fetch_rows` for each (statement, parameters) in order, up to the first failure.
 
         `are_independent` says that each is a derived statement that writes another row.
+        """
+
+
+@runtime_checkable
+class SupportsPipelining(Protocol):
+    def announce_calls(self, calls: list[PlannedCall], on_miss: Callable[[Any], None] | None) -> None:
+        """Say that the step will probably run `calls` next, so that they may be sent with the first of them.
+
+        No result depends on this: a call that the step does not run has no effect. If it was sent,
+        `on_miss` gets its statement.
         """

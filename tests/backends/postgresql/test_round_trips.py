@@ -12,7 +12,7 @@ from dejima.config.model import RejectRule
 from dejima.engine.interface import Step, TrialRequest
 from dejima.model.transactions import Statement
 from tests.backends.postgresql.test_adapter import define_trigger
-from tests.support.members import Member, build_step, define_share, have_conflict
+from tests.support.members import Member, build_step, define_share, have_conflict, run_without_plans
 
 SCHEMA = """CREATE TABLE cab (id int PRIMARY KEY, fare bigint CHECK (fare >= 0));
 CREATE TABLE meter (id int PRIMARY KEY, change_count int, max_fare int);
@@ -133,14 +133,13 @@ def test_interleaved_trials_equal_sequential_ones(database, arguments):
         )
         for each in arguments
     ]
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(database.requests._scheduler, "_can_interleave", False)
-        requests.append(TrialRequest(requests[-1].steps, database.run_trial(requests[0].steps).operations))
-        expected = database.run_trials(requests)
+    [base_trial] = run_without_plans(database, requests[:1])
+    requests.append(TrialRequest(requests[-1].steps, base_trial.operations))
+    expected = run_without_plans(database, requests)
     for trial, expected_trial in zip(database.run_trials(requests), expected, strict=True):
         assert trial.steps == expected_trial.steps
         assert expected_trial.locks.items() <= trial.locks.items()
-        assert all(key[1:] == (None,) for key in trial.locks.keys() - expected_trial.locks.keys())
+        assert {key[1:] for key in trial.locks.keys() - expected_trial.locks.keys()} <= {(None,)}
 
 
 @pytest.fixture
@@ -206,7 +205,7 @@ def test_putback_keeps_session_state_between_its_statements(postgresql_url, firs
     assert [new[1] for table, _, new in operations if table == "ride"] == expected
 
 
-def test_ordered_claims_wait_only_for_those_of_their_own_range(postgresql_url):
+def test_ordered_claims_of_different_ranges_share_round_trips(postgresql_url):
     schema = """CREATE TABLE cab (id int PRIMARY KEY, zone int, is_free bool); CREATE INDEX ON cab (zone);
         INSERT INTO cab SELECT id, id % 10, true FROM generate_series(0, 99) AS id"""
     claim = """UPDATE cab SET is_free = false
@@ -214,9 +213,9 @@ def test_ordered_claims_wait_only_for_those_of_their_own_range(postgresql_url):
     steps = [build_step(Statement(claim, {"zone": index % 10}), "SELECT 1") for index in range(20)]
     with closing(Member(postgresql_url, schema)) as member:
         [trial], round_trip_count = run_trials(member.database, steps)
-        assert ([new[0] for _, _, new in trial.operations], round_trip_count) == (list(range(20)), 3)
+        assert ([new[0] for _, _, new in trial.operations], round_trip_count) == (list(range(20)), 1)
         trials, round_trip_count = run_trials(member.database, *([step] for step in steps))
-        assert ([each.operations[0][2][0] for each in trials], round_trip_count) == (list(range(10)) * 2, 4)
+        assert ([each.operations[0][2][0] for each in trials], round_trip_count) == (list(range(10)) * 2, 2)
         requests = [TrialRequest([steps[index]], trials[index].operations) for index in range(10)]
         for _ in range(2):  # The first pass prepares the replay.
             round_trip_count = member.database.trial_connection.round_trip_count
@@ -224,7 +223,7 @@ def test_ordered_claims_wait_only_for_those_of_their_own_range(postgresql_url):
         assert [[new[0] for _, _, new in each.operations] for each in trials] == [
             [key] for key in range(10, 20)
         ]
-        assert member.database.trial_connection.round_trip_count == round_trip_count + 2
+        assert member.database.trial_connection.round_trip_count == round_trip_count + 1
 
 
 def test_step_does_not_see_the_replay_of_a_later_one(database):

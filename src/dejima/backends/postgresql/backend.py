@@ -37,7 +37,7 @@ from dejima.backends.postgresql.trials.runner import TrialRunner, TrialState
 from dejima.backends.postgresql.trials.set_statements import build_set_query
 from dejima.backends.postgresql.values import check_shared_type, describe_parameter
 from dejima.engine import waiting
-from dejima.engine.backend import Operation, ViewWrite
+from dejima.engine.backend import Operation, PlannedCall, ViewWrite
 from dejima.engine.chunks.encoding import ChunkList
 from dejima.engine.chunks.memory import MemoryBudget
 from dejima.engine.interface import Reader
@@ -72,7 +72,7 @@ def _exclude_sequences(operations: Sequence[Any]) -> list[Operation]:
 
 
 class PostgresqlBackend:
-    """Implements `Backend`, `SupportsBatches` and `SupportsSpilling`. Each greenlet has its own trial."""
+    """Implements `Backend` and most of its optional protocols. Each greenlet has its own trial."""
 
     def __init__(
         self, url: str, peer: str, schema: MemberSchema, store: PostgresqlStore, pool: RunnerPool
@@ -215,6 +215,12 @@ class PostgresqlBackend:
         query.has_succeeded = True
         return rows
 
+    def announce_calls(self, calls: list[PlannedCall], on_miss: Callable[[Any], None] | None) -> None:
+        """Undoing a sent call replays the earlier ones, which would lose their deferred triggers."""
+        if len(calls) > 1 and self.is_replay_complete and not self._oversized.has_entries():
+            state = _get_state()
+            state.announced_calls, state.on_miss = calls, on_miss
+
     def execute_batch(self, calls: Sequence[tuple[Query, Any]], are_independent: bool) -> None:
         if are_independent and self._execute_as_set(calls):
             return
@@ -304,6 +310,7 @@ class PostgresqlBackend:
             raise self._translate_error(error, is_client_sql=True) from None
         if any(name != target for name, _, _ in view_writes):
             raise build_view_write_error()
+        statement.has_succeeded = True
         return build_result(command, rows, row_count), [write[1:] for write in view_writes]
 
     def set_memory_limit(self, max_bytes: int) -> None:

@@ -32,6 +32,9 @@ class OversizedStatements:
     def add_statement(self, statement: object) -> None:
         self._entries.append((time.monotonic() + _REFUSAL_SECONDS, statement))
 
+    def has_entries(self) -> bool:
+        return bool(self._entries)
+
     def check_statement(self, statement: object) -> None:
         """Raise `StepError` if an equal `statement` has just been added."""
         if self._entries:

@@ -33,7 +33,7 @@ from dejima.model.transactions import RefusalError, Status
 from dejima.rules.putbacks.form import Change, Putback, get_execution_rank
 from dejima.rules.putbacks.temporary_values import list_temporary_values
 
-_MIN_BATCH_ROW_COUNT, _MAX_BATCH_ROW_COUNT = 8, 500
+MIN_BATCH_ROW_COUNT, _MAX_BATCH_ROW_COUNT = 8, 500
 _OPERATIONS_BY_RANK = ("on_delete", "on_update", "on_insert")
 
 
@@ -83,7 +83,7 @@ def _run_putback(
     if not pairs:
         return True
     operation_count = len(executor.backend.operations)
-    if len(pairs) >= _MIN_BATCH_ROW_COUNT and view.putback.is_row_wise and not view.replacing_tables:
+    if len(pairs) >= MIN_BATCH_ROW_COUNT and view.putback.is_row_wise and not view.replacing_tables:
         _apply_in_batches(view.prepared_putback, sorted(pairs, key=get_execution_rank), executor)
     else:
         view.prepared_putback.apply_changes(pairs, view.execute_putback)

@@ -9,7 +9,7 @@ from dejima.config.model import Settings
 from dejima.engine import refusals
 from dejima.engine.amendments.steps import AmendedStepRunner
 from dejima.engine.amendments.versions import has_amendment
-from dejima.engine.backend import Operation
+from dejima.engine.backend import Operation, SupportsPipelining
 from dejima.engine.chunks.encoding import MAX_INLINE_BYTES
 from dejima.engine.interface import MISPREDICTED, Accepted, Refused, Step, StepResult
 from dejima.engine.keys.cascaded_rows import (
@@ -28,6 +28,7 @@ from dejima.engine.keys.key_updates import (
 from dejima.engine.refusals import StepError, build_row_limit_error
 from dejima.engine.shares import SharedView
 from dejima.engine.steps.execution import SqlExecutor
+from dejima.engine.steps.plans import StepPlanner
 from dejima.engine.steps.prediction import Predictor
 from dejima.engine.steps.putbacks import check_net_changes, run_putbacks, write_shared_table
 from dejima.engine.steps.repeated_deletions import find_repeated_deletions
@@ -76,6 +77,9 @@ class StepRunner:
         self._evaluate_update = predictor.evaluate_update
         self._backend = executor.backend
         self.maintainer = ViewMaintainer(views.values(), executor, settings.max_transaction_bytes)
+        self.planner = None
+        if isinstance(self._backend, SupportsPipelining) and not self._uses_origin:
+            self.planner = StepPlanner(self._backend, executor, self.maintainer.joins.values())
         self.partial_inputs = predictor.partial_inputs
         self._side_effects = SideEffectAnalysis(peer, executor.backend.catalog, self.maintainer)
         self.totals = tuple(self.maintainer.totals.values())
@@ -314,7 +318,10 @@ class StepRunner:
             for stage in filter(None, plan_key_updates(new_requests, markers, applied)):
                 run_cascading_putbacks(stage, self._executor, start, lambda: self._compute_changes(start))
         else:
-            run_putbacks(new_requests, self._executor, self._backend.operations[start:])
+            earlier = self._backend.operations[start:]
+            if self.planner:
+                self.planner.announce_putbacks(new_requests, earlier, checks_rules=not is_origin)
+            run_putbacks(new_requests, self._executor, earlier)
         self._backend.run_deferred_triggers()
 
     def _check_remaining_preconditions(
@@ -358,6 +365,8 @@ class StepRunner:
 
     def _execute_statements(self, step: Step, markers: Markers | None) -> list[StatementResult]:
         results, byte_count = [], 0
+        if len(step.statements) > 1 and self.planner and not step.is_partial:
+            self.planner.announce_statements(step.statements)
         try:
             for index, statement in enumerate(step.statements):  # noqa: B007
                 results.append(result := self._execute_statement(statement, markers))

@@ -105,6 +105,13 @@ class KeyJoin:
             for index, joined in enumerate(join)
             if index
         }
+        self.root_table = join[0].table
+        self.root_lookups = [
+            (joined, link.to_table.sql, link.to_table.parameter_names)
+            for joined, link in zip(join[1:], self._links.values(), strict=True)
+            if joined.referrer_index == 0
+        ]
+        """Each table that the root references, with the SQL and the parameters that find its row."""
         columns = [(index, name) for index, each in enumerate(inputs) for name in each.columns]
         self._projections = TableProjections(
             [Projection(view, branch, columns, compiler) for view, branch in branches], columns

@@ -17,10 +17,11 @@ from dejima.backends.postgresql.connection import Call, RowCollector
 from dejima.backends.postgresql.errors import ServerError
 from dejima.backends.postgresql.statements import Query
 from dejima.backends.postgresql.trials.greenlet_pool import acquire_greenlet
-from dejima.backends.postgresql.trials.runner import QueryResult, TrialRunner, TrialState
-from dejima.engine.backend import Operation
+from dejima.backends.postgresql.trials.runner import QueryResult, SentCall, TrialRunner, TrialState
+from dejima.engine.backend import Operation, PlannedCall
 from dejima.engine.interface import Step, StepResult
 from dejima.engine.refusals import StepError, collect_result_rows
+from dejima.errors import DatabaseUnavailableError
 from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
 
 
@@ -48,6 +49,8 @@ class StepTask(TrialState):
         """None if the step must run again."""
         self.request: tuple[Query, Any, RowCollector | None] | None = None
         """The statement at which the step is suspended."""
+        self.followers: Sequence[PlannedCall] = ()
+        """The announced calls that are sent with `request`."""
         self.is_request_final = False
         self.start_time = self.end_time = math.inf
         """Readings of the batch's logical clock."""
@@ -57,17 +60,36 @@ class StepTask(TrialState):
         """The server holds undone operations that this step must not see."""
         self.has_lost_transaction = False
         self.greenlet: Any = None
+        self.batch: InterleavedBatch | None = None
 
     def execute_query(
         self, query: Query, parameters: Any, collect_rows: RowCollector | None = None
     ) -> QueryResult:
-        self.request, self.is_request_final = (query, parameters, collect_rows), self.record_query(query)
+        is_sent = self.sent_calls and self.match_sent_call(query, parameters)
+        self.followers = (
+            self.take_followers(query, parameters) if self.announced_calls and not is_sent else ()
+        )
+        self.request = query, parameters, collect_rows
+        self.is_request_final = self.record_query(query, self.followers)
         outcome: QueryResult | Exception = self.greenlet.parent.switch()
         if isinstance(outcome, Exception):
             raise outcome
         return outcome
 
+    def discard_sent_calls(self) -> None:
+        assert self.batch is not None
+        operation_count, self.announced_calls = len(self.operations), []
+        try:
+            while self.sent_calls:
+                self.batch.read_result(self, self.sent_calls.popleft().call, collect_result_rows)
+        except (ServerError, StepError, DatabaseUnavailableError):
+            self.sent_calls.clear()
+            raise InterleavingError from None
+        self.truncate_operations(operation_count)
+
     def truncate_operations(self, operation_count: int) -> None:
+        if self.sent_calls:
+            self.discard_sent_calls()
         self.undone_operations += self.operations[operation_count : self.sent_count]
         del self.operations[operation_count:]
         if operation_count < self.sent_count:
@@ -178,7 +200,7 @@ class InterleavedBatch:
     def _start_trial(self, trial: TaskSequence, used_keys: set[LockKey]) -> bool:
         """Run each step up to its first statement, whose FOR UPDATE clause may reveal further conflicts."""
         for task in trial.tasks:
-            task.greenlet = acquire_greenlet(trial.context.copy())
+            task.greenlet, task.batch = acquire_greenlet(trial.context.copy()), self
             self._resume_task(task, partial(self._run_task, task))
             task.expected_locks |= {key: mode for key, mode in task.locks.items() if mode == EXCLUSIVE}
         keys = [key for task in trial.tasks for key in task.expected_locks if key[0] not in self._order_names]
@@ -229,12 +251,15 @@ class InterleavedBatch:
 
     def _run_round(self, tasks: list[StepTask]) -> None:
         self._round_end_time = self._time + len(tasks)
-        call_lists: list[list[Call]] = []
+        call_lists: list[tuple[list[Call], list[SentCall]]] = []
         task = tasks[0]
         try:
             for task in tasks:
                 call_lists.append(self._prepare_calls(task))
-            calls = [call for each in call_lists for call in each]
+            calls: list[Call] = []
+            for task_calls, followers in call_lists:
+                calls += task_calls
+                calls += [each.call for each in followers]
             rolls_back = (
                 self._runner.may_roll_back
                 and len(tasks) == len(self._unfinished_tasks)
@@ -246,16 +271,22 @@ class InterleavedBatch:
                 self._runner.queue_claim_lock(each.request[0])
             try:
                 self._runner.start_calls(calls, rolls_back=rolls_back)
-                for task, task_calls in zip(tasks, call_lists, strict=True):
+                for task, (task_calls, followers) in zip(tasks, call_lists, strict=True):
                     if len(task_calls) > 1:
                         self._runner.read_result(task_calls[0][0], None, task)
+                    self._time += 1
+                    task.start_time = min(task.start_time, self._time)
+                    task.sent_calls += followers
                     self._deliver_result(task, task_calls[-1])
+                    while task.sent_calls:
+                        self._deliver_result(task, task.sent_calls.popleft().call)
             finally:
                 self._runner.connection.finish_calls()
         except (ServerError, StepError) as error:
             if isinstance(error, ServerError) and error.was_queued:
                 raise InterleavingError from None
-            task.request = None
+            task.request, task.announced_calls = None, []
+            task.sent_calls.clear()
             self._restart_transaction()
             self._resume_task(task, error)
             return
@@ -263,16 +294,18 @@ class InterleavedBatch:
         if rolls_back:
             self._transaction.record_rollback()
 
-    def _prepare_calls(self, task: StepTask) -> list[Call]:
-        """Return the call of the suspended statement, after the one that sets its origin, if any."""
+    def _prepare_calls(self, task: StepTask) -> tuple[list[Call], list[SentCall]]:
+        """Return the call of the suspended statement, after any that sets its origin, and its followers."""
         assert task.request is not None
         query, parameters, _ = task.request
         call = self._runner.prepare_call(query, parameters)
         if self._runner.auditor.get_scope(query, self._runner.connection):
             raise InterleavingError
-        if task.origin_setting is None:
-            return [call]
-        return [self._runner.prepare_origin_call(task.origin_setting), call]
+        if task.origin_setting is not None:
+            return [self._runner.prepare_origin_call(task.origin_setting), call], []
+        followers = self._runner.prepare_followers(task.followers)
+        task.is_request_final &= len(followers) == len(task.followers)
+        return [call], followers
 
     def _queue_unsent_operations(self, requesters: Sequence[StepTask]) -> None:
         """Leave out those of a trial whose statements in this round cannot depend on them."""
@@ -285,9 +318,10 @@ class InterleavedBatch:
                 and not task.needs_rollback
             ]
             if unsent and not all(
-                each.request[0].is_independent_of(task.operations, task.sent_count)
+                query.is_independent_of(task.operations, task.sent_count)
                 for each in requesters
                 if each.trial is trial and each.request
+                for query, *_ in (each.request, *each.followers)
                 for task in unsent
             ):
                 for task in unsent:
@@ -303,19 +337,22 @@ class InterleavedBatch:
 
     def _deliver_result(self, task: StepTask, call: Call) -> None:
         assert task.request is not None
-        self._time += 1
-        task.start_time = min(task.start_time, self._time)
+        self._resume_task(task, self.read_result(task, call, task.request[2]))
+
+    def read_result(self, task: StepTask, call: Call, collect_rows: RowCollector | None) -> QueryResult:
         operation_count = len(task.operations)
-        result = self._runner.read_result(call[0], task.request[2], task)
+        result = self._runner.read_result(call[0], collect_rows, task)
         if len(task.operations) > operation_count:
             self._add_operations(task)
-        self._resume_task(task, result)
+        return result
 
 
 def _stop_tasks(tasks: Iterable[StepTask]) -> None:
     for task in tasks:
+        task.sent_calls.clear()
         if task.greenlet:
             task.greenlet.throw()
+        task.batch = None
 
 
 def _is_client_request(task: StepTask) -> bool:

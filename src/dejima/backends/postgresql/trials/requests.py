@@ -100,7 +100,7 @@ class RequestRunner:
 
     def _list_unwritten_tables(self, requests: Sequence[TrialRequest]) -> frozenset[str]:
         """Return the tables that `requests` may change without a write at the server."""
-        tables = set()
+        tables: set[str] = set()
         for request in requests:
             for step in request.steps:
                 if step.replay:

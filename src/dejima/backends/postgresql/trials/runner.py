@@ -1,9 +1,10 @@
 """Runs the statements of one trial at a time on one connection."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, contextmanager
-from typing import Any
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager, suppress
+from typing import Any, NamedTuple
 
 from psycopg import pq
 
@@ -25,10 +26,11 @@ from dejima.backends.postgresql.trials.origin import SET_ORIGIN_SQL
 from dejima.backends.postgresql.trials.transaction import TrialTransaction
 from dejima.backends.postgresql.values import encode_parameters
 from dejima.engine import refusals
-from dejima.engine.backend import Operation
+from dejima.engine.backend import Operation, PlannedCall
 from dejima.engine.chunks.memory import MemoryBudget
 from dejima.engine.interface import Step
-from dejima.engine.refusals import StepError
+from dejima.engine.refusals import StepError, collect_result_rows
+from dejima.errors import DatabaseUnavailableError
 from dejima.model.changes import Row
 
 QueryResult = tuple[Command, list[Row], int, list[Operation]]
@@ -73,6 +75,14 @@ def count_inputs(step: Step) -> int:
     return input_count
 
 
+class SentCall(NamedTuple):
+    """An announced call that the server has received before the step has asked for it."""
+
+    query: Query
+    parameters: Any
+    call: Call
+
+
 class TrialState(ABC):
     """The transaction in which the engine's statements run."""
 
@@ -87,6 +97,11 @@ class TrialState(ABC):
         """The client statements that the step has yet to run. They must all see the same `now()`."""
         self.origin_setting: bytes | None = None
         """If not None, `SET_ORIGIN_SQL` with this parameter must precede each statement."""
+        self.announced_calls: list[PlannedCall] = []
+        """The unsent calls of `SupportsPipelining.announce_calls`."""
+        self.on_miss: Callable[[Query], None] | None = None
+        self.sent_calls: deque[SentCall] = deque()
+        """Their results are the next ones of the running round trip."""
         self.last_query: Query | None = None
         self._context = (0, 0)
         """The number of inputs of the step, and of its statements so far."""
@@ -109,11 +124,39 @@ class TrialState(ABC):
         """Return the rows of each query, in one round trip, or None if they must run one by one."""
         return None
 
+    def discard_sent_calls(self) -> None:
+        """Read the results of `sent_calls`, and undo their writes."""
+        raise NotImplementedError
+
+    def take_followers(self, query: Query, parameters: Any) -> list[PlannedCall]:
+        """Return the announced calls that can follow this one in its round trip: those up to a claim."""
+        calls = self.announced_calls
+        if calls[0][0] is not None and not (calls[0][0] is query and calls[0][1] == parameters):
+            return []
+        end = 1
+        while end < len(calls) and calls[end][0] is not None:
+            end += 1
+        self.announced_calls = calls[end:]
+        return calls[1:end]
+
+    def match_sent_call(self, query: Query | None, parameters: Any) -> bool:
+        """Return whether the step asks for the first of `sent_calls`. Otherwise discard them all."""
+        sent_query, sent_parameters, _ = self.sent_calls[0]
+        if sent_query is query and sent_parameters == parameters:
+            return True
+        if self.on_miss:
+            self.on_miss(sent_query)
+        self.discard_sent_calls()
+        return False
+
     def begin_step(self, step: Step) -> None:
         self.remaining_statement_count = len(step.statements)
         self._context = count_inputs(step), 0
 
     def end_step(self) -> None:
+        if self.sent_calls:
+            self.match_sent_call(None, None)
+        self.announced_calls = []
         if self.last_query is not None:
             counts = self.last_query.final_counts
             counts[self._context] = counts.get(self._context, 0) + 1
@@ -121,14 +164,16 @@ class TrialState(ABC):
                 counts.clear()
             self.last_query = None
 
-    def record_query(self, query: Query) -> bool:
-        """Return whether `query`, which the step runs next, is presumably its last statement."""
+    def record_query(self, query: Query, followers: Sequence[PlannedCall] = ()) -> bool:
+        """Return whether `query`, which the step runs next, and `followers` are presumably its last calls."""
         if self.last_query is not None and self._context in (counts := self.last_query.final_counts):
             counts[self._context] = -_NON_FINAL_PENALTY_COUNT
-        self.last_query, self._context = query, (self._context[0], self._context[1] + 1)
+        input_count, query_count = self._context
+        self.last_query, self._context = query, (input_count, query_count + 1)
+        final_counts = (followers[-1][0] if followers else query).final_counts
         return (
-            not self.remaining_statement_count
-            and query.final_counts.get(self._context, 0) >= _MIN_FINAL_COUNT
+            self.remaining_statement_count <= len(followers)
+            and final_counts.get((input_count, query_count + 1 + len(followers)), 0) >= _MIN_FINAL_COUNT
         )
 
 
@@ -157,6 +202,8 @@ class TrialRunner(TrialState):
         self._capture = capture
         capture.get_handler_functions = auditor.get_handler_functions
         self._is_capturing = self._has_run_member_code = False
+        self._rolls_back = self._defers_replay = False
+        """Whether the running round trip ends with ROLLBACK, and whether it runs without some operations."""
         connection.libpq.notice_handler = self._handle_notice
         connection.on_wait = self._cancel_if_over_limit
 
@@ -182,6 +229,15 @@ class TrialRunner(TrialState):
             self.connection.cancel_command()
 
     def truncate_operations(self, operation_count: int) -> None:
+        if self.sent_calls:
+            self.discard_sent_calls()
+        self.transaction.truncate_operations(operation_count)
+
+    def discard_sent_calls(self) -> None:
+        operation_count, self.announced_calls = len(self.operations), []
+        with suppress(ServerError, StepError, DatabaseUnavailableError):
+            while self.sent_calls:
+                self._read_next_result(self.sent_calls.popleft().call[0], collect_result_rows)
         self.transaction.truncate_operations(operation_count)
 
     @contextmanager
@@ -203,6 +259,8 @@ class TrialRunner(TrialState):
     def end_trial(self) -> None:
         self.operations.clear()
         self.savepoints.clear()
+        self.sent_calls.clear()
+        self.announced_calls = []
         self._capture.spill = self.budget = self.origin_setting = None
         self.last_query, self.remaining_statement_count = None, 0
         self.may_roll_back = self.is_single_request = False
@@ -216,29 +274,81 @@ class TrialRunner(TrialState):
     def execute_query(
         self, query: Query, parameters: Any, collect_rows: RowCollector | None = None
     ) -> QueryResult:
-        is_final = (self.is_single_request or self.record_query(query)) and self.may_roll_back
-        is_final &= not self._has_run_member_code  # Replay would not restore its settings.
-        transaction, defers_replay = self.transaction, False
+        if self.sent_calls and self.match_sent_call(query, parameters):
+            self.record_query(query)
+            return self._read_next_result(self.sent_calls.popleft().call[0], collect_rows)
+        followers = self.take_followers(query, parameters) if self.announced_calls else ()
+        is_final = (self.is_single_request or self.record_query(query, followers)) and self.may_roll_back
+        transaction = self.transaction
         try:
             call = self.prepare_call(query, parameters)
             scope = self.auditor.get_scope(query, self.connection)
-            self.queue_claim_lock(query)
+            # A rollback and a replay would not restore the settings of a member's code.
+            is_replayable = not (scope or self._has_run_member_code)
+            sent_calls = self.prepare_followers(followers) if followers and is_replayable else ()
+            if query.claim_lock is not None:
+                self.queue_claim_lock(query)
             if scope:
-                result, is_final = self._execute_audited_call(call, collect_rows, scope), False
-            else:
-                if (sent_count := transaction.sent_count) < len(self.operations):
-                    defers_replay = query.is_independent_of(self.operations, sent_count)
-                result = self._execute_call(call, collect_rows, is_final, defers_replay)
+                result = self._execute_audited_call(call, collect_rows, scope)
+                transaction.sent_count = len(self.operations)
+                return result
+            calls, queries = [call], [query]
+            for each in sent_calls:
+                calls.append(each.call)
+                queries.append(each.query)
+            self._defers_replay = transaction.sent_count < len(self.operations) and all(
+                each.is_independent_of(self.operations, transaction.sent_count) for each in queries
+            )
+            self._rolls_back = is_final and is_replayable and len(sent_calls) == len(followers)
+            self._queue_state(self._defers_replay)
+            self.start_calls(calls, rolls_back=self._rolls_back)
         except (ServerError, StepError) as error:
             self._record_failure(error)
             raise
-        if is_final:
-            transaction.record_rollback()
-        elif not defers_replay:
-            transaction.sent_count = len(self.operations)
+        self.sent_calls += sent_calls
+        return self._read_next_result(call[0], collect_rows)
+
+    def _read_next_result(self, command: Command, collect_rows: RowCollector | None) -> QueryResult:
+        """Read one result of the round trip of `execute_query`, which ends with the last of `sent_calls`."""
+        try:
+            result = self.read_result(command, collect_rows, self)
+        except (ServerError, StepError) as error:
+            self._record_failure(error)
+            raise
+        except DatabaseUnavailableError:
+            self.sent_calls.clear()
+            raise
+        if not self._defers_replay:
+            self.transaction.sent_count = len(self.operations)
+        if not self.sent_calls:
+            self.connection.finish_calls()
+            if self._rolls_back:
+                self.transaction.record_rollback()
         return result
 
+    def prepare_followers(self, followers: Sequence[PlannedCall]) -> list[SentCall]:
+        """Return the longest prefix of `followers` that can run before the step asks for it."""
+        sent_calls = []
+        for query, parameters in followers:
+            try:
+                if (
+                    not query.has_succeeded
+                    or self.auditor.get_scope(query, self.connection)
+                    or query.claim_lock
+                ):
+                    break
+                sent_calls.append(SentCall(query, parameters, self.prepare_call(query, parameters)))
+            except StepError:  # It is raised again when the step asks for this call.
+                break
+            except ServerError as error:
+                if error.was_queued:
+                    raise
+                break
+        return sent_calls
+
     def execute_batch(self, queries: Sequence[tuple[Query, Any]]) -> list[list[Row]] | None:
+        if self.sent_calls:
+            self.discard_sent_calls()
         rolls_back = self.is_single_request
         try:
             if any(self.auditor.get_scope(query, self.connection) for query, _ in queries):
@@ -265,6 +375,10 @@ class TrialRunner(TrialState):
         return [rows for _, rows, _, _ in results]
 
     def _record_failure(self, error: ServerError | StepError) -> None:
+        """End the round trip. The server skips its later calls, unless the peer itself has raised `error`."""
+        self.sent_calls.clear()
+        self.announced_calls = []
+        self.connection.finish_calls()
         self.transaction.has_failed = True
         if not isinstance(error, ServerError) or error.was_queued:
             self.transaction.queue_rollback()  # The server's savepoints are unknown.
@@ -290,12 +404,10 @@ class TrialRunner(TrialState):
         if self.origin_setting is not None:
             self.connection.queue.append(self.prepare_origin_call(self.origin_setting))
 
-    def _execute_call(
-        self, call: Call, collect_rows: RowCollector | None, rolls_back: bool, defers_replay: bool = False
-    ) -> QueryResult:
+    def _execute_call(self, call: Call, collect_rows: RowCollector | None) -> QueryResult:
         try:
-            self._queue_state(defers_replay)
-            self.start_calls([call], rolls_back=rolls_back)
+            self._queue_state()
+            self.start_calls([call], rolls_back=False)
             return self.read_result(call[0], collect_rows, self)
         finally:
             self.connection.finish_calls()
@@ -334,7 +446,7 @@ class TrialRunner(TrialState):
         activity_before = connection.fetch_rows(ACTIVITY_SQL)
         self._has_run_member_code = capture.needs_confirmation = True
         try:
-            result = self._execute_call(call, collect_rows, rolls_back=False)
+            result = self._execute_call(call, collect_rows)
             if len(self.operations) > start:
                 sql, arguments = capture.build_confirmation()
                 connection.queue.append(build_call(sql, *arguments))
