@@ -5,6 +5,7 @@ step that it cannot accept runs as SQL, after the operations of the earlier step
 """
 
 from collections.abc import Sequence
+from functools import cache
 from typing import Any
 
 from dejima.engine.backend import Operation
@@ -60,12 +61,12 @@ class CopyPlan:
         if self._projections.add_changes(old, new, changes) or changes.get(self.view) != [requested]:
             return None
         for view in changes:
-            if view.reject_checks and view is not self.view and _may_be_rejected(view, changes[view]):
+            if view.reject_checks and view is not self.view and may_be_rejected(view, changes[view]):
                 return None
         return add_group_changes(changes, {})
 
 
-def _may_be_rejected(view: SharedView, changes: Sequence[RowChange]) -> bool:
+def may_be_rejected(view: SharedView, changes: Sequence[RowChange]) -> bool:
     for is_refuted, _, _ in view.reject_checks:
         for _, _, before, after in changes:
             if not is_refuted(before, after):
@@ -79,9 +80,12 @@ class ColumnCopyRunner:
         self._evaluate_update = predictor.evaluate_update
         self._executor = executor
         self._backend = executor.backend
-        self.plans = {name: plan for name, view in runner.views.items() if (plan := self._compile_plan(view))}
+        self.get_plan = cache(self._compile_plan)
+        """Takes a group and a shared table. Compiling one plan visits all views."""
 
-    def _compile_plan(self, view: SharedView) -> CopyPlan | None:
+    def _compile_plan(self, group: str, shared_table: str) -> CopyPlan | None:
+        if (view := self._runner.views.get((group, shared_table))) is None:
+            return None
         copy = find_column_copy(view.putback, view.shared_table, self._backend.catalog)
         if copy is None or view.putback.amended_columns:
             return None
@@ -138,10 +142,10 @@ class ColumnCopyRunner:
         ):
             return None
         shared_table, _, before, after = change = incoming_changes[0]
-        plan = self.plans.get((group, shared_table))
+        plan = self.get_plan(group, shared_table)
         if plan is None or before is None or after is None or before == after:
             return None
-        if plan.view.reject_checks and not ignores_rules and _may_be_rejected(plan.view, incoming_changes):
+        if plan.view.reject_checks and not ignores_rules and may_be_rejected(plan.view, incoming_changes):
             return None
         return self._find_delegated_plan(step, plan, change) if step.prediction or step.expected else plan
 
@@ -183,4 +187,4 @@ class ColumnCopyRunner:
         for update in (prediction, expected):
             if update.key != change[1] or self._evaluate_update(update, lambda *_: change[2]) != [change]:
                 return None
-        return self.plans.get((prediction.group, prediction.table))
+        return self.get_plan(prediction.group, prediction.table)

@@ -1,15 +1,20 @@
 """Chooses how each trial of a job runs: on cached rows, interleaved with others, or alone."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import nullcontext
+from itertools import chain
 from operator import itemgetter
 
 from dejima.backends.postgresql.backend import PostgresqlBackend
 from dejima.backends.postgresql.catalog.tables import StoredTable
 from dejima.backends.postgresql.connection import Connection
 from dejima.backends.postgresql.errors import translate_error
-from dejima.backends.postgresql.trials.checked_copies import CheckedCopyRunner
-from dejima.backends.postgresql.trials.column_copies import CachedCopyRunner, has_repeated_rows
+from dejima.backends.postgresql.trials.column_copies import (
+    CopyRunner,
+    Plans,
+    exclude_checked_steps,
+    has_repeated_rows,
+)
 from dejima.backends.postgresql.trials.pool import RunnerPool, current_check
 from dejima.backends.postgresql.trials.scheduling import StepScheduler
 from dejima.backends.postgresql.trials.transaction import TableCheck
@@ -18,7 +23,6 @@ from dejima.engine.claims.detection import iterate_claim_runners
 from dejima.engine.interface import Refused, Step, Trial, TrialRequest
 from dejima.engine.jobs import PARTITIONS_CHANGED
 from dejima.engine.refusals import StepError
-from dejima.engine.steps.column_copies import CopyPlan
 from dejima.engine.steps.execution import SqlExecutor
 from dejima.engine.steps.prediction import Predictor
 from dejima.engine.steps.runner import StepRunner
@@ -44,10 +48,10 @@ class RequestRunner:
         self._runner, self._executor = runner, executor
         self._table_names = frozenset(backend.layouts)
         self._scheduler = StepScheduler(backend, runner, executor)
-        self.copies = CachedCopyRunner(
-            runner, executor, predictor, tables, self._scheduler, pool.monitor.needs_server_write
+        needs_server_write = pool.monitor.needs_server_write
+        self.copies = CopyRunner(
+            peer, backend, runner, executor, predictor, tables, self._scheduler, needs_server_write
         )
-        self._checked_copies = CheckedCopyRunner(peer, self.copies, executor, backend, predictor)
 
     def run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         """Run `requests`, and find the direct changes of the tables that they change without the server.
@@ -55,7 +59,7 @@ class RequestRunner:
         That `TableCheck` joins their first round trip. They run again if its result affects them.
         """
         if not (tables := self._list_unwritten_tables(requests)):
-            return self._run_trials(requests)
+            return self._run_as_sql(requests, {})
         monitor, check = self._pool.monitor, TableCheck(self._pool.get_lock_sql(tables))
         written_tables = monitor.tables_with_new_checks | monitor.locked_tables
         token = current_check.set(check)
@@ -75,28 +79,25 @@ class RequestRunner:
 
     def _run_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         """Try cached rows first, then one transaction for all remaining trials, and then one for each."""
-        plans = [list(map(self.copies.find_plan, request.steps)) for request in requests]
-        trials: dict[int, Trial] = {}
-        if copy_indexes := [index for index, each in enumerate(plans) if all(each)]:
-            steps = [step for index in copy_indexes for step in requests[index].steps]
-            self.copies.load_rows(steps, [plan for index in copy_indexes for plan in plans[index]])
-        for index in copy_indexes:
-            with suppress(StepError):
-                if trial := self.copies.run_trial(requests[index].steps, plans[index], requests[index].base):
-                    trials[index] = trial
-        for index, request in enumerate(requests):
-            is_open_batch = len(request.steps) > 1 and index not in trials
-            if is_open_batch and (trial := self._checked_copies.run_trial(request)):
-                trials[index] = trial
-        remaining = {index: each for index, each in enumerate(requests) if index not in trials}
-        switching = {
-            index: remaining.pop(index) for index in list(remaining) if self._may_switch_role(requests[index])
+        copies, plans = self.copies, dict[int, Plans]()
+        copy_requests = []
+        for request in requests:
+            is_batch = len(request.steps) > 1  # As SQL, a single step and its rules take one round trip.
+            if any(step_plans := [copies.find_plan(step, is_batch) for step in request.steps]):
+                plans[id(request)] = step_plans
+                copy_requests += [request] if all(step_plans) else []
+        if not copy_requests:
+            return self._run_as_sql(requests, plans)
+        copies.load_rows(
+            chain.from_iterable([each.steps for each in copy_requests]),
+            chain.from_iterable([plans[id(each)] for each in copy_requests]),
+        )
+        trials = {
+            id(each): copies.run_trial(each.steps, plans[id(each)], each.base) for each in copy_requests
         }
-        trials |= self._run_as_sql(remaining, plans)
-        if switching:
-            with self._pool.expect_role_switch():
-                trials |= self._run_as_sql(switching, plans)
-        return [trials[index] for index in range(len(requests))]
+        remaining = [each for each in requests if not trials.get(id(each))]
+        sql_trials = iter(self._run_as_sql(remaining, plans) if remaining else ())
+        return [trials.get(id(each)) or next(sql_trials) for each in requests]
 
     def _list_unwritten_tables(self, requests: Sequence[TrialRequest]) -> frozenset[str]:
         """Return the tables that `requests` may change without a write at the server."""
@@ -150,40 +151,54 @@ class RequestRunner:
 
     def _may_switch_role(self, request: TrialRequest) -> bool:
         """Return whether a write of `request` probably follows a replay with triggers off."""
-        replays = (
-            step.replay for step in request.steps if step.replay and (step.incoming or step.statements)
-        )
-        return any(map(self._backend.store.replayer.needs_replica_role, (request.base, *replays)))
+        needs_replica_role = self._backend.store.replayer.needs_replica_role
+        for step in request.steps:
+            if step.replay and (step.incoming or step.statements) and needs_replica_role(step.replay):
+                return True
+        return bool(request.base) and needs_replica_role(request.base)
 
-    def _run_as_sql(
-        self, requests: Mapping[int, TrialRequest], plans: Sequence[Sequence[CopyPlan | None]]
-    ) -> dict[int, Trial]:
-        trials: dict[int, Trial] = {}
-        if len(requests) > 1:
-            self._wait_for_other_claims(requests.values())
-            trials = self._scheduler.run_independent_trials(
-                {index: each for index, each in requests.items() if not any(plans[index])}
-            )
-        return {
-            index: trials.get(index) or self._run_request(each, plans[index])
-            for index, each in requests.items()
-        }
+    def _run_as_sql(self, requests: Sequence[TrialRequest], plans: Mapping[int, Plans]) -> list[Trial]:
+        """`plans` has those of the requests with some column copy, by `id`."""
+        if not any(switches := list(map(self._may_switch_role, requests))):
+            return self._run_on_connection(requests, plans)
+        trials = {}
+        for switches_role in sorted(set(switches)):
+            selected = [each for each, flag in zip(requests, switches, strict=True) if flag is switches_role]
+            with self._pool.expect_role_switch() if switches_role else nullcontext():
+                trials[switches_role] = iter(self._run_on_connection(selected, plans))
+        return [next(trials[flag]) for flag in switches]
+
+    def _run_on_connection(self, requests: Sequence[TrialRequest], plans: Mapping[int, Plans]) -> list[Trial]:
+        if len(requests) == 1:
+            return [self._run_request(requests[0], plans.get(id(requests[0])))]
+        self._wait_for_other_claims(requests)
+        trials = self._scheduler.run_independent_trials(
+            {index: each for index, each in enumerate(requests) if id(each) not in plans}
+        )
+        return [
+            trials.get(index) or self._run_request(each, plans.get(id(each)))
+            for index, each in enumerate(requests)
+        ]
 
     def _wait_for_other_claims(self, requests: Iterable[TrialRequest]) -> None:
         if self._executor.claims.pending_count and any(self.has_claim(each.steps) for each in requests):
             self._executor.claims.wait_for_pending_claims()
 
-    def _run_request(self, request: TrialRequest, plans: Sequence[CopyPlan | None]) -> Trial:
+    def _run_request(self, request: TrialRequest, plans: Plans | None) -> Trial:
         locks = self._executor.locks = {}
         claims.current_request.set(request)
-        if is_hot := has_repeated_rows(request.steps, plans):
-            self.copies.load_rows(request.steps, plans)
-        self._wait_for_other_claims([request])
+        plans = plans and exclude_checked_steps(request.steps, plans)
+        if is_hot := bool(plans and has_repeated_rows(request.steps, plans)):
+            self.copies.load_rows(request.steps, plans or ())
+        if self._executor.claims.pending_count:
+            self._wait_for_other_claims([request])
         try:
             self._backend.begin_trial(request.base)
             if request.steps[0].is_partial:
                 self._backend.get_runner().extend_timeout()
             with self._executor.claims.isolate_request(request):
+                if not (plans and any(plans)):
+                    return Trial(self._scheduler.run_steps(request.steps, ends_trial=True), locks)
                 return Trial(self.copies.run_mixed_steps(request.steps, plans, request.base, is_hot), locks)
         except StepError as error:
             return self.build_refused_trial(request, error, locks)
