@@ -10,6 +10,7 @@ from dejima.config.model import Alliance, PeerConfig, Share, SharedTable
 from dejima.engine.absent_members import ABSENT_MEMBER_TABLE, ANALYZED_QUERY, names_absent_members
 from dejima.engine.backend import Backend
 from dejima.engine.refusals import UNIQUE_VIOLATION, StepError
+from dejima.engine.share_cache import SHARE_CACHE, CompiledShare
 from dejima.engine.steps.execution import SqlExecutor
 from dejima.engine.steps.row_rules import RejectCheck, compile_reject_checks, prepare_putback
 from dejima.errors import ConfigurationError
@@ -24,6 +25,7 @@ from dejima.rules.views.collations import find_collation_conflict
 from dejima.rules.views.columns import ColumnSources, find_column_sources
 from dejima.rules.views.plan import ViewPlan, compile_view
 from dejima.rules.views.visibility import Cell, list_hiding_cells
+from dejima.sql.catalog import Catalog
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import split_words
 
@@ -201,44 +203,40 @@ def compile_shares(
 ) -> tuple[dict[str, SharedView], SqlExecutor]:
     """Define each shared table in `backend`. Return them by SQL name, and the executor that they use."""
 
-    def run_query(sql: str) -> list[Row]:
-        return backend.fetch_rows(backend.prepare_rule(sql), {})
-
     member_catalog = structs.replace(backend.catalog, views=dict(backend.catalog.views))
     backend.catalog.views[ABSENT_MEMBER_TABLE] = ANALYZED_QUERY
-    compiled = []
-    for share in config.shares:
-        table = alliance.groups[share.group].tables[share.table]
-        sql = get_view_sql(share, table, member_catalog, config.file)
-        if names_absent_members(sql):
-            cause = f"the view reads {ABSENT_MEMBER_TABLE}, whose changes no group is sent"
-            raise ConfigurationError(
-                config.file, _get_view_key(share), cause, "read it in a putback or a rule"
-            )
-        try:
-            plan = compile_view(sql, table, member_catalog, run_query, config.file, _get_view_key(share))
-        except StepError as error:
-            raise _build_rule_error(config.file, _get_view_key(share), error) from None
-        _define_shared_table(backend, share, table, plan, config.file)
-        columns = (column for name in plan.list_tables() for column in member_catalog.tables[name].columns)
-        has_collations = member_catalog.dialect == "postgres" and any(each.collation for each in columns)
-        if has_collations and (function := find_collation_conflict(get_sql_name(share), run_query)):
-            cause = f"the view passes text of different collations to {function}, which fails on evaluation"
-            raise ConfigurationError(config.file, _get_view_key(share), cause, "add COLLATE to one operand")
-        compiled.append((share, table, plan))
+    shares = [(share, alliance.groups[share.group].tables[share.table]) for share in config.shares]
+    reusable = SHARE_CACHE.find_reusable(
+        config, member_catalog, {get_sql_name(each[0]): each for each in shares}
+    )
+    plans = []
+    for share, table in shares:
+        if cached := reusable.get(get_sql_name(share)):
+            _define_shared_table(backend, share, table, cached.plan, config.file)
+        plans.append(
+            cached.plan if cached else _compile_view(backend, share, table, member_catalog, config.file)
+        )
     executor = SqlExecutor(
         backend, [get_sql_name(share) for share in config.shares], backend.catalog.unmanaged_tables
     )
-    views = {}
-    for share, table, plan in compiled:
-        putback = compile_putback(share, table, backend.catalog, config.file)
-        view = views[get_sql_name(share)] = SharedView(share, table, plan, putback, executor)
-        statements = [(statement.key, statement.sql) for statement in view.prepared_putback.list_statements()]
-        for key, sql in [(_get_view_key(share), view.get_lookup_sql(table.key)), *statements]:
+    views, compiled = {}, {}
+    for (share, table), plan in zip(shares, plans, strict=True):
+        cached = reusable.get(name := get_sql_name(share))
+        putback = cached.putback if cached else compile_putback(share, table, backend.catalog, config.file)
+        view = views[name] = SharedView(share, table, plan, putback, executor)
+        if cached:  # Its other statements are compiled at their first use.
+            statements = [(_get_view_key(share), sql) for sql in cached.claim_statements]
+        else:
+            statements = [(_get_view_key(share), view.get_lookup_sql(table.key))]
+            statements += ((each.key, each.sql) for each in view.prepared_putback.list_statements())
+        claim_statements = []
+        for key, sql in statements:
             try:
-                executor.compile_rule(sql)
+                if executor.compile_rule(sql).claim_runner:
+                    claim_statements.append(sql)
             except StepError as error:
                 raise _build_rule_error(config.file, key, error) from None
+        compiled[name] = CompiledShare(share, table, plan, putback, claim_statements)
         view.reject_checks, view.preconditions = (
             compile_reject_checks(putback, table, backend.catalog.dialect, are_preconditions=flag)
             for flag in (False, True)
@@ -249,7 +247,33 @@ def compile_shares(
             if backend.origin_readers.intersection(split_words(check.statement.sql, backend.catalog.dialect))
         )
         executor.claims.view_plans.append((share.group, table.key, plan))
+    SHARE_CACHE.store_shares(config, member_catalog, compiled)
     return views, executor
+
+
+def _compile_view(
+    backend: Backend, share: Share, table: SharedTable, catalog: Catalog, file: str
+) -> ViewPlan:
+    """Check the view of `share` against the member's own `catalog`, and define its shared table."""
+
+    def run_query(sql: str) -> list[Row]:
+        return backend.fetch_rows(backend.prepare_rule(sql), {})
+
+    sql, key = get_view_sql(share, table, catalog, file), _get_view_key(share)
+    if names_absent_members(sql):
+        cause = f"the view reads {ABSENT_MEMBER_TABLE}, whose changes no group is sent"
+        raise ConfigurationError(file, key, cause, "read it in a putback or a rule")
+    try:
+        plan = compile_view(sql, table, catalog, run_query, file, key)
+    except StepError as error:
+        raise _build_rule_error(file, key, error) from None
+    _define_shared_table(backend, share, table, plan, file)
+    columns = (column for name in plan.list_tables() for column in catalog.tables[name].columns)
+    has_collations = catalog.dialect == "postgres" and any(each.collation for each in columns)
+    if has_collations and (function := find_collation_conflict(get_sql_name(share), run_query)):
+        cause = f"the view passes text of different collations to {function}, which fails on evaluation"
+        raise ConfigurationError(file, key, cause, "add COLLATE to one operand")
+    return plan
 
 
 def _get_view_key(share: Share) -> str:

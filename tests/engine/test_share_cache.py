@@ -1,0 +1,89 @@
+"""A change of a serving member's rules compiles only the shares that it can affect."""
+
+import pytest
+from msgspec.structs import replace
+
+from dejima.config.model import RejectRule
+from dejima.engine import shares
+from dejima.errors import ConfigurationError
+from tests.support.members import define_share
+
+SCHEMA = """CREATE TABLE item (id bigint PRIMARY KEY, owner bigint, value bigint);
+CREATE INDEX item_order ON item (value, id);
+INSERT INTO item VALUES (1, 0, 0), (2, 1, 0), (3, 2, 0);"""
+CLAIM = """UPDATE item SET value = new.value WHERE id = (
+    SELECT id FROM item WHERE value = 0 ORDER BY id LIMIT 1 FOR UPDATE)"""
+
+
+def define_owner_share(owner, **options):
+    return define_share(
+        f"g{owner}.t", "id, value", f"SELECT id, value FROM item WHERE owner = {owner}", **options
+    )
+
+
+@pytest.fixture
+def reinstall(monkeypatch):
+    """A function that changes shares by index, and returns the groups whose putbacks that has compiled."""
+    groups, compile_putback = [], shares.compile_putback
+
+    def record_group(share, *arguments):
+        groups.append(share.group)
+        return compile_putback(share, *arguments)
+
+    def change_shares(member, changes, is_serving=True):
+        groups.clear()
+        new_shares = [changes.get(index, share) for index, share in enumerate(member.config.shares)]
+        member.config = replace(member.config, shares=tuple(filter(None, new_shares)), is_serving=is_serving)
+        member.restart()
+        return groups
+
+    monkeypatch.setattr(shares, "compile_putback", record_group)
+    return change_shares
+
+
+def update_value(member, owner, value):
+    key = owner + 1
+    return member.run_incoming((f"g{owner}", [("t", (key,), (key, 0), (key, value))]))
+
+
+def test_new_reject_rule_compiles_one_share(open_member, reinstall):
+    member = open_member(SCHEMA, *map(define_owner_share, range(3)))
+    expected_trial = update_value(member, 0, -1)
+    share, _ = define_owner_share(1, reject=(RejectRule(when="new.value < 0", message="negative"),))
+
+    assert reinstall(member, {1: share}) == ["g1"]
+
+    assert update_value(member, 1, -1).steps[0].refusal.message == "negative"
+    trial = update_value(member, 0, -1)
+    assert (trial.operations, trial.locks) == (expected_trial.operations, expected_trial.locks)
+    assert reinstall(member, {}, is_serving=False) == ["g0", "g1", "g2"]
+
+
+def test_unchanged_claim_still_changes_the_locks_of_other_writes(open_member, reinstall):
+    member = open_member(SCHEMA, define_owner_share(0, on_update=CLAIM), define_owner_share(1))
+    write = "UPDATE item SET value = 5 WHERE id = 3"
+    expected_locks = member.run_statements(write).locks
+    assert member.database.executor.planner.orders
+
+    assert reinstall(member, {1: None}) == []
+
+    assert member.run_statements(write).locks == expected_locks
+
+
+def test_rule_that_reads_a_removed_shared_table_is_refused(open_member, reinstall):
+    on_update = "UPDATE item SET value = new.value WHERE id = old.id AND EXISTS (SELECT 1 FROM G1_t)"
+    member = open_member(SCHEMA, define_owner_share(0, on_update=on_update), define_owner_share(1))
+    config = member.config
+
+    with pytest.raises(ConfigurationError, match=r"g0\.t\]\.on_update"):
+        reinstall(member, {1: None})
+
+    member.config = config
+    member.open()
+
+
+def test_other_schema_compiles_all_shares(open_member, reinstall):
+    member = open_member(SCHEMA + "CREATE TABLE note (id bigint PRIMARY KEY)", define_owner_share(0))
+    member.config = replace(member.config, managed_tables="shared")
+
+    assert reinstall(member, {}) == ["g0"]
