@@ -136,6 +136,28 @@ def test_switchover_fails_no_write_and_libpq_finds_the_new_primary(cluster):
         assert connection.execute(INCREMENT.format("6 RETURNING value")).fetchall() == [(1,)]
 
 
+@pytest.mark.parametrize("worker_count", [0, 1])
+@pytest.mark.parametrize("database", [{}, {"database": "postgresql"}], ids=["sqlite", "postgresql"])
+def test_statement_at_a_stopping_primary_is_a_serialization_failure(start_alliance, database, worker_count):
+    cluster = start_alliance(create_replicated_alliance(http_workers=worker_count, **database))
+    primary = cluster.manifest.nodes[wait_until_in_sync(cluster)]
+
+    def find_error():
+        try:
+            session.execute("SELECT value FROM item WHERE id = 2")
+        except psycopg.Error as error:
+            return error
+
+    with closing(psycopg.connect(primary.sql_url, autocommit=True)) as session:
+        for witness in cluster.manifest.witnesses:
+            cluster.pause_node(witness)
+        name = find_primary(cluster)
+        # The undecided write keeps the primary from finishing its stop.
+        assert cluster.submit_transaction(name, INCREMENT.format(1), timeout_ms=300)["status"] == "pending"
+        os.kill(primary.pid, signal.SIGTERM)
+        assert isinstance(wait_until(find_error), psycopg.errors.SerializationFailure)
+
+
 def test_hazards_52_and_54_neither_an_old_disk_nor_a_removed_standby_takes_over(cluster):
     primary = wait_until_in_sync(cluster)
     removed, in_sync = (name for name in REPLICAS if name != primary)

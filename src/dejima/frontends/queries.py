@@ -21,7 +21,7 @@ from dejima.engine.interface import Reader
 from dejima.frontends import limits
 from dejima.frontends.snapshots import Snapshot, SnapshotPool
 from dejima.model.transactions import Refusal, RefusalError, Statement, StatementResult, Status
-from dejima.runtime.service import DataService, create_not_primary_refusal
+from dejima.runtime.service import DataService, TakeoverRefusal, create_not_primary_refusal
 
 if TYPE_CHECKING:
     from dejima.backends.postgresql.query_pipeline import QueryPipeline
@@ -103,10 +103,18 @@ class QueryExecutor:
         self._pipeline: tuple[QueryPipeline, int] | None = None
         """With the `rules_version` at which it was opened."""
         self._is_closed = False
-        self.not_ready = Refusal(Status.UNAVAILABLE, "not_ready", "the peer is not ready", service.name)
+        self._not_ready = Refusal(Status.UNAVAILABLE, "not_ready", "the peer is not ready", service.name)
+        self._takeover = TakeoverRefusal(
+            Status.UNAVAILABLE, "not_ready", "a standby is taking over", service.name
+        )
+        self.is_in_takeover: Callable[[], bool] = lambda: False
         self.counts = QueryCounts()
         self.confirm_epoch: Callable[[Callable[[bool], None]], None] | None = None
         """Set at a primary with standbys. See `Primary.confirm_epoch`."""
+
+    @property
+    def not_ready(self) -> Refusal:
+        return self._takeover if self.is_in_takeover() else self._not_ready
 
     def execute_query(
         self,

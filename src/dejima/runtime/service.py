@@ -19,6 +19,10 @@ if TYPE_CHECKING:
 IMMEDIATE_GRANT = Outcome(Status.PENDING)
 
 
+class TakeoverRefusal(Refusal, frozen=True):
+    """Of a primary that is stopping or was just promoted. The SQL port reports SQLSTATE 40001."""
+
+
 def create_not_primary_refusal(peer: str) -> Refusal:
     message = f"this replica of peer {peer} is a standby, or cannot confirm that it is the primary"
     return Refusal(Status.UNAVAILABLE, "not_primary", message, peer)

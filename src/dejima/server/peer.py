@@ -196,7 +196,8 @@ async def start_peer(
     client_launch = replace_client_key(launch, process.client_key_copy)
     apis = ClientApis(service, client_launch)
     if primary is not None:
-        assert isinstance(driver.transport, PrimaryTransport)
+        assert isinstance(driver.transport, PrimaryTransport) and isinstance(service, PrimaryService)
+        apis.context.queries.is_in_takeover = service.is_in_takeover
         primary.is_vouched, apis.context.queries.confirm_epoch = peer.is_ready, primary.confirm_epoch
         resources.callback(asyncio.create_task(primary.watch_disk(writer)).cancel)
         resources.callback(asyncio.create_task(driver.transport.announce_epoch(peer.is_ready)).cancel)

@@ -2,10 +2,13 @@
 
 import asyncio
 from functools import partial
+from time import monotonic
 from typing import Any
 
 from msgspec.structs import replace
 
+from dejima.config.model import FAILOVER_TIMEOUT_SECONDS
+from dejima.model.changes import LockSet
 from dejima.model.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.replication.confirmations import confirm_outcome
@@ -24,6 +27,7 @@ class PrimaryService(RunningPeer):
         self._pending = Outcome(Status.PENDING, error=self._refusal)
         self._unavailable = Outcome(Status.UNAVAILABLE, error=self._refusal)
         self._has_successor = True
+        self._takeover_end_time = monotonic() + FAILOVER_TIMEOUT_SECONDS
 
     def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None:
         super().submit(request, partial(confirm_outcome, self._primary, reply, self._pending))
@@ -34,6 +38,19 @@ class PrimaryService(RunningPeer):
         self._primary.confirm_epoch(is_confirmed.set_result)
         return outcome if await asyncio.shield(is_confirmed) else self._pending
 
+    def acquire_statement_locks(
+        self,
+        session_id: int,
+        locks: LockSet,
+        snapshot_position: int | None,
+        reply: ReplyCallback,
+        lock_timeout_seconds: float | None = None,
+    ) -> bool:
+        reply = partial(self._request_retry, reply)
+        return super().acquire_statement_locks(
+            session_id, locks, snapshot_position, reply, lock_timeout_seconds
+        )
+
     def execute_in_session(
         self,
         session_id: int,
@@ -42,6 +59,7 @@ class PrimaryService(RunningPeer):
         lock_timeout_seconds: float | None = None,
     ) -> None:
         reply = partial(confirm_outcome, self._primary, reply, self._unavailable)
+        reply = partial(self._request_retry, reply)
         super().execute_in_session(session_id, statement, reply, lock_timeout_seconds)
 
     def commit_session(
@@ -53,6 +71,10 @@ class PrimaryService(RunningPeer):
     def is_ready(self) -> bool:
         return self._primary.is_available and super().is_ready()
 
+    def is_in_takeover(self) -> bool:
+        """Return whether this primary is stopping, or has just been promoted."""
+        return self._is_draining or monotonic() < self._takeover_end_time
+
     def get_status(self) -> PeerStatus:
         status = super().get_status()
         status.replicas = self._primary.describe_replicas()
@@ -61,8 +83,14 @@ class PrimaryService(RunningPeer):
         return status
 
     def _request_retry(self, reply: ReplyCallback, outcome: Outcome) -> None:
-        """Drivers repeat a conflict, and a standby is about to accept the transaction."""
-        if (error := outcome.error) and (error.code, error.peer) == ("draining", self.name):
+        """Drivers repeat a conflict, and the new primary is about to accept the transaction."""
+        error = outcome.error
+        if (
+            error
+            and error.code in ("draining", "not_ready")
+            and error.peer == self.name
+            and self.is_in_takeover()
+        ):
             outcome = Outcome(
                 Status.OVERLOADED, error=replace(error, status=Status.OVERLOADED, code="conflict")
             )

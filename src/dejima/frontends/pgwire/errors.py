@@ -5,6 +5,7 @@ from pygwire.messages import ErrorResponse
 from dejima.errors import DejimaError
 from dejima.frontends.context import format_refusal
 from dejima.model.transactions import Outcome, Refusal, Status
+from dejima.runtime.service import TakeoverRefusal
 
 TRANSACTION_RESOLUTION_UNKNOWN = "08007"
 PROTOCOL_VIOLATION = "08P01"
@@ -92,6 +93,8 @@ class FatalError(SqlError):
 
 def convert_refusal(refusal: Refusal) -> SqlError:
     sqlstate = SQLSTATES_BY_CODE.get(refusal.code) or SQLSTATES_BY_STATUS[refusal.status]
+    if isinstance(refusal, TakeoverRefusal):
+        sqlstate = SERIALIZATION_FAILURE
     detail = f"status={refusal.status} code={refusal.code} peer={refusal.peer}"
     return SqlError(sqlstate, format_refusal(refusal), detail)
 

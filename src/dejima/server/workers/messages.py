@@ -76,6 +76,8 @@ class PeerState(_Message, tag=9):
     pickled_reader_factory: bytes | None = None
     """None if only the peer can run queries."""
     pickled_partial_copy_pattern: bytes | None = None
+    is_in_takeover: bool = False
+    """See `PrimaryService.is_in_takeover`."""
 
 
 class Drain(_Message, tag=10):

@@ -78,6 +78,8 @@ class WorkerPool:
             is_ready,
             self._pickle_reader_factory() if is_ready else None,
             None if pattern is None else pickle.dumps(pattern),
+            self._launch.replica_count > 1
+            and (self._is_stopping or self._apis.context.queries.is_in_takeover()),
         )
         self._broadcast_message(self._state)
         if self._launch.has_sql_workers:

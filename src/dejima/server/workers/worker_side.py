@@ -211,6 +211,7 @@ class Worker(Channel):
             configure_logging(launch.name)
             self.name = launch.name
             self._context = DataContext(self, launch)
+            self._context.queries.is_in_takeover = lambda: self.peer_state.is_in_takeover
         except ConfigurationError as error:
             logger.error("http_worker_failed", extra={"cause": str(error)})
             sys.exit(1)
