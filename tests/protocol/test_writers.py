@@ -6,6 +6,7 @@ import pytest
 
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Settings, Share, SharedTable
 from dejima.model.transactions import Status
+from dejima.protocol.messages import Delta
 from dejima.verification.simulation.database import ReusableDatabase
 from tests.protocol.scenarios import Scenario, SqlAction
 
@@ -163,3 +164,14 @@ def test_contended_and_batched_writes_get_their_own_outcomes(writers, delegate):
     commit_count = sum(is_allowed for _, is_allowed, table in transactions if table == "tariff")
     assert read_rows(scenario)[1] == (1, commit_count)
     assert any(scenario.nodes[peer].get_status().hot_keys for peer in "abcd")
+
+
+def test_attempt_keeps_the_level_of_its_coordinator():
+    scenario = create_scenario("ab bc")
+    scenario.nodes["a"].node.set_protocol_level(3)
+    scenario.wait_for_status(scenario.submit_transaction("a", SqlAction(UPDATE)))
+    assert [delta.header.protocol_level for delta in scenario.list_messages(Delta)] == [3, 3]
+    scenario.wait_until_idle()
+    scenario.nodes["a"].node.set_protocol_level(4)
+    scenario.wait_for_status(scenario.submit_transaction("a", SqlAction(UPDATE)))
+    assert [delta.header.protocol_level for delta in scenario.list_messages(Delta)] == [4, 4]

@@ -44,7 +44,7 @@ def check_histories(
     parameters = read_parameters(directory)
     columns = list_counter_columns(parameters, region_index)
     histories = read_histories(parameters, history_directories, region_index)
-    evidence = Evidence([write for history in histories for write in _list_writes(parameters, history)])
+    evidence = Evidence([write for history in histories for write in list_writes(parameters, history)])
     for observations in (*map(read_observations, history_directories), scan_nodes(directory)):
         for observation in observations:
             evidence.add_observation(observation)
@@ -57,7 +57,7 @@ def check_histories(
     refusals = Counter(write.error.partition(":")[0] for write in evidence.writes if write.error)
     for history in read_roaming_histories(parameters, history_directories, region_index):
         evidence.writes += (
-            write for write in _list_writes(parameters, history) if write.peers & columns.keys()
+            write for write in list_writes(parameters, history) if write.peers & columns.keys()
         )
     anomalies = list(check_promises(evidence, columns, list_counter_columns(parameters)))
     anomalies += check_shared_writes(evidence, manifest.witnesses)
@@ -156,7 +156,7 @@ def _log_step(start_time: float, step: str) -> None:
     print(f"{datetime.now(UTC):%T.%f} {time.time() - start_time:8.3f} s  {step}", flush=True)
 
 
-def _list_writes(parameters: Parameters, history: History) -> Iterator[Write]:
+def list_writes(parameters: Parameters, history: History) -> Iterator[Write]:
     clocks = {
         entry.shard.index: format_clock_name(entry.start_time, entry.shard) for entry in history.summaries
     }

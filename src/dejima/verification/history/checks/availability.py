@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 
 from dejima.model.transactions import Status
-from dejima.verification.history.faults.kinds import LINK_KINDS, POSTGRESQL_KINDS, FaultKind
+from dejima.verification.history.faults.kinds import LINK_KINDS, POSTGRESQL_KINDS, SWITCHOVER, FaultKind
 from dejima.verification.history.records import Evidence, Violation, Write
 
 _ALL_KINDS = frozenset(FaultKind)
@@ -42,6 +42,7 @@ def check_local_writes(evidence: Evidence) -> Iterator[Violation]:
             yield Violation("P4", f"the purely local {write} was pending without a fault of its member")
         if (write.conflict_count or is_conflict) and not (
             _has_fault(evidence, write, origin, _STORAGE_KINDS)
+            or (not is_conflict and _has_fault(evidence, write, origin, [SWITCHOVER]))
             or any(
                 other is not write and write.overlaps(*other.get_interval())
                 for increment in write.increments

@@ -32,6 +32,9 @@ class FaultKind(StrEnum):
     FULL_DISK = "full-disk"
 
 
+SWITCHOVER = "switchover"
+"""The planned stop of a primary. It explains a repeated interactive transaction, but no refusal."""
+
 MULTI_NODE_KINDS = (FaultKind.KILL_ALL, FaultKind.KILL_DATABASE, FaultKind.KILL_BACKEND)
 POSTGRESQL_KINDS = (FaultKind.KILL_DATABASE, FaultKind.KILL_BACKEND, FaultKind.TERMINATE_BACKENDS)
 MIRROR_KINDS = (FaultKind.EMPTY_MIRROR, FaultKind.OLD_MIRROR)
