@@ -1,5 +1,8 @@
 # Ordered claims in one trial
 
+[Batches at the owner of a range](range-batches.md) have replaced `RangeTracker`, `BaseDetacher` and the assumed rows.
+The rule below remains, for `TrialRequest.skipped_base`.
+
 ## Problem
 
 A putback that takes the vehicle that has waited longest runs on committed rows, so it picked the vehicle of any undecided booking

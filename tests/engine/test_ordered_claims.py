@@ -27,7 +27,9 @@ def open_member(url, order, clause=""):
 
 
 def run_step(member, step, base=()):
-    return member.database.run_trials([TrialRequest([step], base, set())])[0]
+    """Replay `base` only if it is not enough to skip its rows."""
+    [trial] = member.database.run_trials([TrialRequest([step], (), set(), skipped_base=base)])
+    return member.database.run_trials([TrialRequest([step], base, set())])[0] if trial.needs_base else trial
 
 
 def request_ride(ride, zone):
@@ -48,9 +50,9 @@ def generate_step(random, ride):
 
 
 @pytest.mark.parametrize(("order", "clause"), [("since, name", ""), ("since DESC, name", "FOR UPDATE")])
-def test_claim_on_a_base_equals_the_claim_after_its_commit(postgresql_url, order, clause):
+def test_claim_on_a_base_equals_the_claim_after_its_commit(database_url, order, clause):
     random = Random(order)
-    with open_member(postgresql_url, order, clause) as member:
+    with open_member(database_url, order, clause) as member:
         for ride in range(0, 1000, 10):
             base, trials = [], []
             for index in range(random.randrange(1, 4)):
@@ -60,6 +62,9 @@ def test_claim_on_a_base_equals_the_claim_after_its_commit(postgresql_url, order
             actual = run_step(member, claim, base)
             for trial in trials:
                 member.apply_trial(trial)
+                request = TrialRequest([claim], (), set(), skipped_base=base)
+                [overlapped] = member.database.run_trials([request])
+                assert overlapped.needs_base or overlapped.steps == actual.steps
 
             assert actual == run_step(member, claim)
 
@@ -74,78 +79,36 @@ def test_chain_of_claims_is_not_replayed(postgresql_url, monkeypatch):
     assert [(old[2], new[3]) for _, old, new in base] == [(0, 0), (0, 1), (1, 2), (1, 3), (3, 4), (3, 5)]
 
 
-def request_trials(member, steps, holders=()):
-    written_keys = {key for trial in holders for key, mode in trial.locks.items() if mode & WRITE}
-    return member.database.run_trials(
-        [TrialRequest([each], (), written_keys, may_assume=True) for each in steps]
-    )
+def test_empty_range_takes_only_read_locks(database_url):
+    with open_member(database_url, "since, name") as member:
+        trial = run_step(member, request_ride(1, 7))
+
+    assert trial.steps[0].refusal is not None
+    assert not any(mode & WRITE for mode in trial.locks.values())
 
 
-@pytest.mark.parametrize("order", ["since, name", "since DESC, name"])
-def test_trial_that_is_valid_on_a_base_equals_the_trial_after_its_commit(database_url, order):
-    random, assuming_count = Random(order), 0
-    with open_member(database_url, order) as member:
-        for first_ride in range(0, 800, 8):
-            member.commit_statements(f"UPDATE cab SET ride = NULL WHERE ride < {first_ride - 8}")
-            steps = [generate_step(random, ride) for ride in range(first_ride, first_ride + 8)]
-            trials = request_trials(member, steps[:3])
-            trials += request_trials(member, steps[3:], trials)
-            base = []
-            for step, trial in zip(steps, trials, strict=True):
-                if random.random() < 0.9 and member.database.is_valid_on_base(trial, base):
-                    assert trial.steps == run_step(member, step).steps
-                    member.apply_trial(trial)
-                    base += trial.operations
-                    assuming_count += bool(trial.assumed_rows)
+def test_predicted_range_is_the_one_that_the_claim_locks(database_url):
+    with open_member(database_url, "since, name") as member:
+        keys = [member.database.find_claimed_range([request_ride(1, zone)]) for zone in (0, 1)]
+        locks = run_step(member, request_ride(1, 1)).locks
 
-    assert assuming_count > 10
+        assert member.database.find_claimed_range([build_step("UPDATE cab SET since = 1")]) is None
+    assert [locks.get(key, 0) & WRITE for key in keys] == [0, WRITE]
 
 
-def test_claims_follow_an_uncommitted_cancellation(postgresql_url):
+def test_steps_of_one_trial_claim_consecutive_rows_after_their_base(postgresql_url):
     with open_member(postgresql_url, "since, name") as member:
-        [booking] = request_trials(member, [request_ride(1, 1)])
-        member.apply_trial(booking)
-        trials = request_trials(member, [build_step("UPDATE cab SET ride = NULL WHERE ride = 1")])
-        trials += request_trials(member, [request_ride(2, 1), request_ride(3, 1)], trials)
-        cancellation, first, second = trials
+        base = run_step(member, request_ride(0, 1)).operations
+        steps = [request_ride(ride, 1) for ride in range(1, 6)]
+        [trial] = member.database.run_trials([TrialRequest(steps, (), set(), skipped_base=base)])
 
-        assert first.operations[0][1] == booking.operations[0][1]
-        assert member.database.is_valid_on_base(first, cancellation.operations)
-        assert member.database.is_valid_on_base(second, cancellation.operations + first.operations)
-        assert not member.database.is_valid_on_base(first, [])
-        assert not member.database.is_valid_on_base(second, cancellation.operations)
-
-
-def test_claims_of_one_range_share_a_round_trip(postgresql_url):
-    with open_member(postgresql_url, "since, name") as member:
-        steps = [request_ride(ride, 1) for ride in range(6)]
-        request_trials(member, steps)
-        round_trip_count = member.database.trial_connection.round_trip_count
-
-        trials = request_trials(member, steps)
-
-        assert member.database.trial_connection.round_trip_count == round_trip_count + 1
-        assert [len(each.assumed_rows) for each in trials] == list(range(6))
+    assert not trial.needs_base
+    assert [(old[2], new[3]) for _, old, new in trial.operations] == [(0, 1), (1, 2), (1, 3), (3, 4), (3, 5)]
 
 
 @pytest.mark.parametrize("since", [9, "NULL"])
-def test_claim_does_not_silently_skip_a_row_that_moved_ahead_since_its_last_claim(database_url, since):
+def test_claim_takes_a_row_that_its_base_has_moved_ahead(database_url, since):
     with open_member(database_url, "since DESC NULLS FIRST, name") as member:
-        [aborted] = request_trials(member, [request_ride(1, 1)])
-        name = aborted.operations[0][1][0]
-        member.commit_statements(f"UPDATE cab SET since = CASE name WHEN '{name}' THEN {since} ELSE 8 END")
+        base = member.run_statements(f"UPDATE cab SET since = {since} WHERE name = 'a1'").operations
 
-        [trial] = request_trials(member, [request_ride(2, 1)], holders=[aborted])  # Any writer has that key.
-
-        assert trial.operations[0][1][0] == name
-
-
-def test_claim_does_not_assume_a_later_writer_of_an_applied_claim(database_url):
-    with open_member(database_url, "since, name") as member:
-        for ride in (1, 2, 3):  # On SQLite, the cabs of the first two share a lock key.
-            member.apply_trial(*request_trials(member, [request_ride(ride, 1)]))
-        holder = member.run_statements("UPDATE cab SET since = since + 1 WHERE ride = 1")
-
-        [trial] = request_trials(member, [request_ride(4, 1)], [holder])
-
-        assert member.database.is_valid_on_base(trial, [])
+        assert run_step(member, request_ride(1, 1), base).operations[0][1][0] == "a1"

@@ -6,7 +6,7 @@ Apps a, b and c book rides at the dispatchers d and e, and fleet f owns the vehi
 
 import sqlite3
 import sys
-from collections import Counter, defaultdict
+from collections import defaultdict
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from itertools import pairwise
@@ -50,6 +50,8 @@ class Write(SqlAction):
 
 
 class ClaimRun:
+    replicated_peers = ()
+
     def __init__(self, seed, write_trace=None):
         self.random = random = Random(f"claims {seed}")
         self.vehicle_count = random.choice([6, 30, 120])
@@ -59,11 +61,15 @@ class ClaimRun:
         self.weights = [10, *(random.choice([0, 1, 5]) for _ in range(4))]
         self.rides = {app: [] for app in APPS}
         self.scenario = create_rule_scenario(
-            Settings(coalescing=random.random() < 0.7, contention_queues=random.random() < 0.7),
+            self._draw_settings(),
             ("id", "zone", "value", "owner"),
             {"state_query": STATE_QUERY, "seed": seed, "write_trace": write_trace},
+            self.replicated_peers,
             **{name: (self.schema, *shares) for name, shares in self._create_shares().items()},
         )
+
+    def _draw_settings(self):
+        return Settings(coalescing=self.random.random() < 0.7, contention_queues=self.random.random() < 0.7)
 
     def _create_shares(self):
         shares, view = defaultdict(list), "SELECT id, zone, value, owner FROM"
@@ -139,6 +145,12 @@ class ClaimRun:
             assert max(later - earlier for earlier, later in pairwise(reply_times)) < MAX_STALL_SECONDS
         scenario.heal_and_check()
 
+    def close(self):
+        for peer in self.scenario.cluster.list_peer_processes():
+            peer.database.storage.adapter.close()
+        for replica in (replica for each in self.scenario.replica_sets for replica in each.replicas):
+            replica.loop.close()
+
     def check_serial_execution(self, databases):
         """Require each state that a peer has shown, and a reason for each rejection in some state."""
         steps, rejected = defaultdict(dict), []
@@ -187,18 +199,19 @@ def run_serially(databases, transaction, end_sql):
     return is_accepted
 
 
-def run_claim_seed(seed, write_trace=None):
+def run_claim_seed(seed, write_trace=None, run_class=ClaimRun):
     """Return the sums of the peers' counters, or raise if the run breaks a promise."""
-    run = ClaimRun(seed, write_trace)
+    run = run_class(seed, write_trace)
     peers = run.scenario.cluster.peers
     with ExitStack() as stack:
         databases = {name: stack.enter_context(closing(sqlite3.connect(":memory:"))) for name in peers}
-        for name, database in databases.items():
-            stack.callback(peers[name].database.storage.adapter.close)
+        stack.callback(run.close)
+        for database in databases.values():
             database.executescript(run.schema)
         run.run_traffic()
         run.check_serial_execution(databases)
-        return sum((peer.sum_counters() for peer in peers.values()), Counter())
+        counters = (peer.sum_counters() for peer in run.scenario.cluster.list_peer_processes())
+        return sum(counters, run.scenario.cluster.scheduler.coverage)
 
 
 if __name__ == "__main__":

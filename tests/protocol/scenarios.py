@@ -15,6 +15,7 @@ from dejima.verification.simulation.privacy import PrivacyChecker
 from dejima.verification.simulation.progress import retry_until_final, wait_until_idle, wait_until_trimmed
 from dejima.verification.simulation.safety import check_copies, check_safety
 from dejima.verification.simulation.schema import STATE_QUERY, build_alliance, open_databases
+from dejima.verification.simulation.standbys.replica_set import ReplicaSet
 
 send_partial_inputs = patch.multiple(
     PartialInputFilter,
@@ -29,6 +30,7 @@ class Scenario:
 
     def __init__(self, alliance, databases, state_query, seed=0, write_trace=print):
         self.cluster = Cluster(alliance, databases, state_query, seed, write_trace)
+        self.replica_sets = [ReplicaSet(self.cluster, name, 2) for name in alliance.standby_addresses]
         self.nodes = self.cluster.processes
         self.clients = Clients(self.cluster)
         self.run_for = self.cluster.scheduler.run_for
@@ -174,10 +176,10 @@ def create_predicate(message_type, sender=None, receiver=None, **fields):
     return is_match
 
 
-def create_rule_scenario(settings=None, columns=("id", "value"), options=None, **peers):
+def create_rule_scenario(settings=None, columns=("id", "value"), options=None, replicated=(), **peers):
     """Each peer is (schema SQL, *shares). Each group has one table, `entry`, of integer `columns`.
 
-    `options` are arguments of `Scenario`.
+    `options` are arguments of `Scenario`. The peers in `replicated` have two standbys.
     """
     table = SharedTable(("id",), dict.fromkeys(columns, ColumnType.INTEGER))
     members = {}
@@ -191,6 +193,7 @@ def create_rule_scenario(settings=None, columns=("id", "value"), options=None, *
         {"main": ("w1", "w2", "w3")},
         groups,
         settings=settings or Settings(),
+        standby_addresses=dict.fromkeys(replicated, ("", "")),
     )
     databases = {
         name: ReusableDatabase(alliance, PeerConfig(name, "peer.toml", tuple(shares), schema_sql))

@@ -1,24 +1,18 @@
 """No vote deadline expires in a queue of ordered claims that advances without a fault."""
 
-import pytest
-
 from dejima.config.model import Settings, Share
 from dejima.model.transactions import Status
 from dejima.verification.simulation.network import Conditions
 from dejima.verification.simulation.progress import check_no_timeouts
-from dejima.verification.simulation.scheduler import ViolationError
 from tests.protocol.claim_runs import run_claim_seed
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 from tests.protocol.test_ordered_claims import ALL_RIDES, CLAIM, RIDES, VEHICLES
 
 
-@pytest.mark.xfail(
-    strict=True, raises=ViolationError, reason="only a commit counts as progress of a claim queue"
-)
 def test_backlog_at_a_slow_dispatcher_needs_no_vote_timeout():
     views = {name: f"{ALL_RIDES} WHERE value = {index}" for index, name in enumerate("abc")}
     scenario = create_rule_scenario(
-        Settings(coalescing=False, contention_queues=False),
+        Settings(coalescing=False),
         options={"write_trace": None},
         d=(RIDES + VEHICLES, *(Share(name, "entry", view, CLAIM) for name, view in views.items())),
         **{name: (RIDES, Share(name, "entry", view)) for name, view in views.items()},
@@ -34,6 +28,5 @@ def test_backlog_at_a_slow_dispatcher_needs_no_vote_timeout():
     check_no_timeouts(scenario.cluster, scenario.clients)
 
 
-@pytest.mark.xfail(raises=ViolationError, reason="the progress of waiters ahead does not count")
 def test_claim_behind_other_waiting_claims_needs_no_vote_timeout():
     assert run_claim_seed(238)["committed_attempts"] > 0

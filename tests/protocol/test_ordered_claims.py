@@ -6,8 +6,8 @@ from unittest.mock import patch
 import pytest
 
 from dejima.config.model import RejectRule, Settings, Share
+from dejima.engine.claims import runner as claim_runner
 from dejima.engine.jobs import RunTrials
-from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.model.transactions import Status
 from dejima.protocol.attempts import pipeline
 from dejima.protocol.links import LinkMonitor
@@ -31,7 +31,7 @@ def book_rides(gaps_seconds, reject_condition, job_types=None):
     views = {name: f"{ALL_RIDES} WHERE value = {index}" for index, name in enumerate("abc")}
     claims = [Share(name, "entry", view, CLAIM) for name, view in views.items()]
     scenario = create_rule_scenario(
-        None if job_types is None else Settings(coalescing=False, contention_queues=False),
+        None if job_types is None else Settings(coalescing=False),
         d=(RIDES + VEHICLES, *claims, Share("f", "entry", ALL_RIDES)),
         f=(RIDES, Share("f", "entry", ALL_RIDES, reject=(RejectRule(reject_condition, "no"),))),
         **{name: (RIDES, Share(name, "entry", view)) for name, view in views.items()},
@@ -76,11 +76,10 @@ def test_wait_for_a_range_is_no_slow_vote():
         scenario.release_messages(decisions)
         assert [scenario.wait_for_status(booking) for booking in bookings] == [Status.COMMITTED] * 2
 
-    assert scenario.get_counter("claim_waits") > 0
+    assert scenario.get_counter("lock_waits") > 0
     assert max(call.args[1] for call in record_vote.call_args_list) < 0.03
 
 
-@pytest.mark.xfail(reason="in some schedules, a claim that overlaps an apply repeats its trial")
 def test_overlapping_claims_need_no_second_trial():
     scenario, _ = book_rides([0.005] * 59, "new.id < 0")
 
@@ -115,15 +114,7 @@ def test_backlog_of_claims_shares_database_jobs():
     assert statuses == [Status.COMMITTED] * 90
     assert scenario.get_counter("claim_waits") > 0
     assert scenario.get_counter("aborted_attempts") == 0
-    assert job_types.count(RunTrials) < len(statuses) * 2 / 3
-
-
-@pytest.mark.xfail(strict=True, reason="90 claims need 49 jobs")
-def test_backlog_of_claims_needs_one_job_for_two_claims():
-    job_types = []
-    book_rides([0.0001] * 89, "new.id < 0", job_types)
-
-    assert job_types.count(RunTrials) < 45
+    assert job_types.count(RunTrials) < 15
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -141,7 +132,7 @@ def test_random_claims_equal_serial_execution(seed):
 
 
 def test_random_claims_detect_a_trial_on_a_wrong_base(monkeypatch):
-    monkeypatch.setattr(ManagedDatabase, "is_valid_on_base", lambda *_: True)
+    monkeypatch.setattr(claim_runner, "have_conflict", lambda *_: False)
 
     def finds_wrong_state(seed):
         """A wrong base can also cause a false rejection, which is a different finding."""

@@ -9,8 +9,7 @@ from dejima.engine.backend import Backend, SupportsSerialChunks, SupportsSpillin
 from dejima.engine.chunks.encoding import ChunkList, PackedEffects, iterate_operations
 from dejima.engine.chunks.final_changes import FinalChangeAnalysis
 from dejima.engine.chunks.serial_chunks import SerialChunkRunner
-from dejima.engine.claims.detection import has_ordered_claim
-from dejima.engine.claims.ordered import is_valid_on_base
+from dejima.engine.claims.detection import find_claimed_range
 from dejima.engine.claims.runner import current_request
 from dejima.engine.copies.row_batches import RowBatchReader
 from dejima.engine.interface import Accepted, Commit, Operations, Reader, Refused, Step, Trial, TrialRequest
@@ -21,7 +20,7 @@ from dejima.engine.steps.runner import StepRunner
 from dejima.engine.views import audit
 from dejima.engine.waiting import yield_if_due
 from dejima.errors import ConfigurationError
-from dejima.model.changes import LockSet, Row, RowUpdate
+from dejima.model.changes import LockKey, LockSet, Row, RowUpdate
 from dejima.model.transactions import RefusalError, Statement
 from dejima.sql.catalog import Catalog, Table
 from dejima.sql.text import quote_names
@@ -144,16 +143,13 @@ class Engine:
     def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet:
         return self._executor.planner.list_missing_locks(locks, iterate_operations(commit))
 
-    def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
-        return has_ordered_claim(steps, self._runner.views, self._executor)
+    def find_claimed_range(self, steps: Iterable[Step]) -> LockKey | None:
+        return find_claimed_range(steps, self._runner.views, self._executor)
 
     def reads_absent_members(self) -> bool:
         catalog = self._backend.catalog
         triggers = [table.triggers for table in catalog.tables.values()]
         return names_absent_members(repr((self._config.shares, triggers, list(catalog.views.values()))))
-
-    def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
-        return is_valid_on_base(self._executor.planner, trial, base)
 
     def predict_updates(
         self, source: Sequence[Statement] | RowUpdate, groups: Iterable[str] | None = None

@@ -144,8 +144,10 @@ class TrialRequest(Struct, gc=False):
     """Run in the open transaction of this session, which has already executed the only step's `replay`."""
     held_locks: Collection[LockKey] = ()
     """The keys that earlier trials of the same transaction locked. A claim without ORDER BY prefers them."""
-    may_assume: bool = False
-    """Whether the trial may have `assumed_rows`."""
+    skipped_base: Sequence[Any] = ()
+    """In place of `base`: operations whose rows the ordered claims skip. They may be applied at any time."""
+    ranked_range: LockKey | None = None
+    """A range in which an ordered claim has locked a span, so that all its writers lock their ranks."""
     claimed_keys: Collection[LockKey] = ()
     """Those of the attempt's last valid trial. A claim with ORDER BY prefers only these rows."""
     skipped_rows: SkippedRows | None = None
@@ -157,12 +159,8 @@ class Trial(Struct, gc=False):
     """Covers all that any step read or wrote, including whatever caused a refusal. The caller owns it."""
     snapshot_position: int = 0
     """The trial saw at least the commits up to this position."""
-    assumed_rows: Collection[Row] = ()
-    """Rows that its ordered claims left to uncommitted ones. It counts only if `is_valid_on_base`."""
-    assumed_operations: Sequence[Any] = ()
-    """Uncommitted operations on some of `assumed_rows` that it replayed, so as to claim those rows."""
-    changes_ordered_range: bool = False
-    """It changes a row in a range that has ordered claims, on top of which it is probably valid."""
+    needs_base: bool = False
+    """It depends on more of its `skipped_base` than the rows that it skipped, and does not count."""
     claimed_keys: Collection[LockKey] = ()
     """The rows that its claims with SKIP LOCKED have taken."""
     skippable_keys: Collection[LockKey] = ()
@@ -394,17 +392,14 @@ class Database(CommitStore, Protocol):
     def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet:
         """Return what the logged `locks` of `commit` lack, because an index was created or dropped since."""
 
-    def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
-        """Guess whether a putback of `steps` has an ordered claim, without running SQL."""
+    def find_claimed_range(self, steps: Iterable[Step]) -> LockKey | None:
+        """Guess the range of the first ordered claim in a putback of `steps`, without running SQL."""
 
     def reads_absent_members(self) -> bool:
         """Return whether a rule, trigger, function or view names `dejima_absent_member`. It runs no SQL."""
 
     def store_absent_members(self, reasons: Mapping[str, str]) -> bool:
         """Replace the rows of that table, and return whether they differed. It may raise `StorageError`."""
-
-    def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
-        """Return whether `trial`, which ran without the operations `base`, is also a trial on top of them."""
 
     def predict_updates(
         self, source: Sequence[Statement] | RowUpdate, groups: Iterable[str] | None = None

@@ -1,13 +1,13 @@
 """The database work that the protocol asks for. Jobs and their results are plain data."""
 
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Generator, Iterable, Mapping, Sequence
 from typing import Any, Protocol, TypeVar
 
 from msgspec import Struct
 
 from dejima.config.model import Alliance, PeerConfig
-from dejima.engine.interface import Commit, Step, Trial, TrialRequest
-from dejima.model.changes import LockSet, Row, RowUpdate
+from dejima.engine.interface import Commit, Step, TrialRequest
+from dejima.model.changes import LockKey, LockSet, Row, RowUpdate
 from dejima.model.transactions import Statement, StatementResult
 
 
@@ -200,8 +200,6 @@ class LockEstimator(Protocol):
 
     def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet: ...
 
-    def has_ordered_claim(self, steps: Sequence[Step]) -> bool: ...
+    def find_claimed_range(self, steps: Iterable[Step]) -> LockKey | None: ...
 
     def reads_absent_members(self) -> bool: ...
-
-    def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool: ...

@@ -39,7 +39,7 @@ from dejima.engine.migrations.unlogged_tables import (
 )
 from dejima.engine.refusals import StepError
 from dejima.errors import ConfigurationError, DejimaError, StorageError
-from dejima.model.changes import LockSet
+from dejima.model.changes import LockKey, LockSet
 from dejima.model.transactions import RefusalError, Statement
 from dejima.sql.catalog import KEPT_REASON, Table
 
@@ -321,14 +321,11 @@ class ManagedDatabase:
     def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet:
         return self.adapter.list_missing_locks(locks, commit)
 
-    def has_ordered_claim(self, steps: Sequence[Step]) -> bool:
-        return self.adapter.has_ordered_claim(steps)
+    def find_claimed_range(self, steps: Iterable[Step]) -> LockKey | None:
+        return self.adapter.find_claimed_range(steps)
 
     def reads_absent_members(self) -> bool:
         return self.adapter.reads_absent_members()
-
-    def is_valid_on_base(self, trial: Trial, base: Sequence[Any]) -> bool:
-        return self.adapter.is_valid_on_base(trial, base)
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         self.adapter.apply_commits(commits, position, now)

@@ -33,7 +33,10 @@ from dejima.protocol.consensus.witness_view import WitnessView
 from dejima.protocol.contention.coalescing import Coalescer
 from dejima.protocol.contention.delegation import ContentionRouter
 from dejima.protocol.contention.hot_keys import HotKeys
+from dejima.protocol.contention.range_queue import RangeScheduler
+from dejima.protocol.contention.ranges import ClaimedRanges
 from dejima.protocol.contention.scheduler import Scheduler
+from dejima.protocol.contention.tickets import Tickets
 from dejima.protocol.contention.turn_host import TurnHost
 from dejima.protocol.contention.turn_queue import TurnQueue
 from dejima.protocol.interface import (
@@ -160,7 +163,7 @@ class PeerAssembly:
         )
         hot_keys = HotKeys(roster, clock)
         steps = StepBuilder(roster, transactions)
-        trials = AttemptTrials(locks, runner, tracker, steps, history, estimator, absences)
+        trials = AttemptTrials(outbox, locks, runner, tracker, steps, absences)
         self._transfer = transfer = DeltaTransfer(clock, outbox, random, detector, groups, attempts)
         chunk_trials = ChunkTrials(roster, jobs, history, locks, runner, tracker, transfer)
         speculator = Speculator(
@@ -169,7 +172,8 @@ class PeerAssembly:
         large_trials = LargeTrials(roster, outbox, estimator, chunk_trials, speculator)
         round_grants = RoundGrants(outbox)
         propagator = Propagator(roster, outbox, random, groups, steps, trials, transfer, round_grants)
-        lock_waits = LockWaits(roster, outbox, locks, hot_keys, attempts, trials)
+        self._ranges = ranges = ClaimedRanges(roster, clock, outbox, estimator, locks, runner, attempts)
+        lock_waits = LockWaits(outbox, locks, hot_keys, attempts, trials, ranges)
         executor = Executor(
             roster,
             clock,
@@ -179,6 +183,7 @@ class PeerAssembly:
             fencing,
             consensus,
             groups,
+            ranges,
             lock_waits,
             attempts,
             steps,
@@ -225,6 +230,10 @@ class PeerAssembly:
         retries = RetryTable(roster, clock, outbox, detector, locks, transactions, delivery)
         coalescer = Coalescer(
             roster, clock, outbox, estimator, locks, hot_keys, transactions, retries, coordinator, delivery
+        )
+        participant.add_transferred_steps = Tickets(roster, locks, attempts, coordinator, coalescer).add_steps
+        self._range_scheduler = RangeScheduler(
+            roster, clock, outbox, random, order, ranges, attempts, coordinator, delivery
         )
         self._scheduler = Scheduler(
             roster, clock, estimator, hot_keys, transactions, retries, coordinator, coalescer, runner
@@ -311,7 +320,6 @@ class PeerAssembly:
             messages.Proceed: self._participant.handle_proceed,
             messages.Vote: self._coordinator.handle_vote,
             messages.QueueHost: self._coordinator.handle_queue_host,
-            messages.Contended: self._coordinator.handle_contended,
             messages.Wound: self._coordinator.handle_wound,
             messages.Blocking: self._coordinator.handle_blocking,
             messages.FloorRequest: self._coordinator.handle_floor_request,

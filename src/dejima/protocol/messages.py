@@ -40,6 +40,11 @@ class Batch(_Message):
     """Steps that every peer evaluates and then undoes."""
     tickets: dict[int, tuple[int, tuple[str, ...]]]
     """For each delegated step, its ticket and the peers that must run their own form of it."""
+    is_transferred: bool = False
+    """The coordinator has taken each step from its origin's attempt, whose number is the step's ticket.
+
+    A delta of such a batch has only the `probes` and `tickets` of its own steps.
+    """
 
 
 COALESCED_BATCH = Batch("", False, frozenset(), {})
@@ -66,6 +71,8 @@ class Header(_Message):
     """The coordinator's when the attempt began. It holds at every participant, also across a raise."""
     retry_limit: int = 0
     """How often a write may be repeated for an unavailable member. Peers that can avoid one set it."""
+    may_transfer: bool = False
+    """Whether a receiver of the coordinator's first deltas may run the writes in a batch of its own."""
 
 
 class Delta(_Message, tag=1):
@@ -83,6 +90,8 @@ class Delta(_Message, tag=1):
     """The steps that no third peer has yet, whose `EARLY_ROUND` the coordinator grants to the receiver."""
     side_effects: tuple[tuple[int, SideEffect, Sequence[Row] | None], ...] = ()
     """Each has a step index and an item of its `Accepted.side_effects` for `group`."""
+    is_only_delta: bool = False
+    """The sender has sent the same changes to no other member, and none to another group."""
 
 
 class DeltaOffer(_Message, tag=70):
@@ -114,6 +123,8 @@ class Progress(_Message, tag=73):
     """The sender is still working on this attempt, so its vote is not lost."""
 
     number: int
+    is_stalled: bool = False
+    """It waits in the queue of a range that commits nothing. That is no lock wait, so it wounds nobody."""
 
 
 class VoteType(IntEnum):
@@ -168,6 +179,8 @@ class Vote(_Message, tag=2):
     """How many `Proceed` messages with `receivers` the sender has received."""
     retry_limit: int = 0
     """That of the sender's `Header`."""
+    steps: tuple[int, ...] = ()
+    """Of transferred writes, those that the sender takes part in."""
 
 
 class Decision(_Message, tag=3):
@@ -189,9 +202,11 @@ class Confirm(_Message, tag=4):
 
 
 class Finished(_Message, tag=5):
-    """The attempt aborted, or every participant has applied it."""
+    """The attempt aborted, or every participant of the receiver's writes has applied it."""
 
     number: int
+    steps: tuple[int, ...] = ()
+    """If not empty, it committed, and only these steps are known to be applied everywhere."""
 
 
 class Unavailable(_Message, tag=28):
@@ -316,12 +331,6 @@ class QueueHost(_Message, tag=25):
 
     number: int
     host: str
-
-
-class Contended(_Message, tag=27):
-    """Many attempts with different shared rows wait for one lock at the sender, as ordered claims do."""
-
-    number: int
 
 
 # Comparing and repairing the copies of a group.
@@ -505,7 +514,6 @@ Message = (
     | Delegate
     | DelegateReply
     | QueueHost
-    | Contended
     | GroupOffer
     | SwitchRequest
     | ReleaseRequest

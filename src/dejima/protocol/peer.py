@@ -221,6 +221,8 @@ class Peer(PeerAssembly):
                     queue.start_granted_turn()
             if self._runner.runnable:
                 self._runner.advance_runnable()
+            if self._ranges.active or self._range_scheduler.queues:
+                self._advance_ranges()
             if voters:
                 self._send_votes()
             if not (
@@ -231,6 +233,17 @@ class Peer(PeerAssembly):
                 or len(transactions.runnable) > queued_count
             ):
                 return
+
+    def _advance_ranges(self) -> None:
+        """Start the trials and batches of ordered claims that are due. Each can queue further claims."""
+        runner = self._runner
+        while True:
+            runnable_count = len(runner.runnable)
+            self._ranges.start_trials()
+            self._range_scheduler.start_batches()
+            if len(runner.runnable) == runnable_count:
+                return
+            runner.advance_runnable()
 
     def _send_votes(self) -> None:
         voters = list(self._attempts.pending_voters)

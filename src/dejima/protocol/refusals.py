@@ -7,6 +7,7 @@ from msgspec import structs
 from dejima.model.transactions import Refusal, Status
 
 NON_CONVERGENT = "non_convergent"
+NOT_TRANSFERABLE = "not_transferable"
 ROW_CONSTRAINT_CODES = ("check_violation", "not_null_violation")
 """Contradicting deltas do not cause these by themselves, so they take precedence over `NON_CONVERGENT`."""
 RULE_CODES = (
@@ -36,6 +37,11 @@ def create_unreachable_refusal(node: str) -> Refusal:
 def create_conflict_refusal(peer: str) -> Refusal:
     message = "the transaction lost a conflict with another one; run it again"
     return Refusal(Status.OVERLOADED, "conflict", message, peer)
+
+
+def create_transfer_refusal(peer: str) -> Refusal:
+    message = "the origin must run the write in an attempt of its own"
+    return Refusal(Status.OVERLOADED, NOT_TRANSFERABLE, message, peer)
 
 
 def remove_detail(refusal: Refusal) -> Refusal:

@@ -77,7 +77,8 @@ class Tracer:
         role = "coordinator" if header.coordinator == self._name else "participant"
         if is_aborted:
             return f"aborted_{role}"
-        return f"queued_{role}" if header.batch is not None and header.batch.host else role
+        is_queued = header.batch is not None and (header.batch.host or header.batch.is_transferred)
+        return f"queued_{role}" if is_queued else role
 
     def finish_trace(self, trace: Trace, group: str) -> None:
         if trace.votes and trace.votes.last_member:

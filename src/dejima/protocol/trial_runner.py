@@ -5,7 +5,7 @@ is busy share the next job.
 """
 
 import math
-from collections.abc import Callable, Container, Generator
+from collections.abc import Callable, Container, Generator, Iterable
 from dataclasses import dataclass
 from enum import Enum, auto
 from functools import partial
@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 
 from dejima.engine.interface import Trial, TrialRequest
 from dejima.engine.jobs import PARTITIONS_CHANGED, CaptureStep, LockEstimator, RunLargeStep, RunTrials
+from dejima.model.changes import LockSet
 from dejima.protocol.clock import Clock
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.outbox import Outbox
@@ -21,7 +22,6 @@ from dejima.protocol.sequencer.locks import LockOwner, LockTable
 
 _SLOW_JOB_SECONDS = 0.02
 """Further trials wait this long for a running job. Then they get a job of their own."""
-_SLOW_CLAIM_JOB_SECONDS = 0.15
 _MAX_JOB_COUNT = 4
 _MAX_REQUEST_COUNT = 48
 """Per job. A longer one makes more trials stale, and handling its results delays pongs."""
@@ -77,9 +77,6 @@ class TrialRunner:
         self._deferred: dict[Wait, list[_Task]] = {Wait.POLL: [], Wait.TICK: []}
         self._requests: dict[_Task, TrialRequest] = {}
         self._job_start_times: list[float] = []
-        self._claim_requests: dict[_Task, TrialRequest] = {}
-        self._claim_job: tuple[list[_Task], float] | None = None
-        """The tasks of the running job of ordered claims, and the time until which the next one waits."""
         self._alarm = self._clock.create_alarm()
         self._clock.add_timer(partial(self._end_waits, Wait.TICK))
 
@@ -131,17 +128,15 @@ class TrialRunner:
             if requests:
                 self._submit_job(RunTrials(list(requests.values())), list(requests))
         self._alarm.time = self._get_start_time() if self.runnable else math.inf
-        if self._claim_requests:
-            self._submit_claims()
         if self._deferred[Wait.POLL]:
             self._end_waits(Wait.POLL)
 
     def has_jobs(self) -> bool:
         return bool(self._job_start_times)
 
-    def is_stale(self, owner: LockOwner, trial: Trial) -> bool:
+    def is_stale(self, owner: LockOwner, trial: Trial, ignored: Iterable[LockSet] = ()) -> bool:
         """Return whether an applied commit may have changed what `trial` read. Call it before locking."""
-        return self._history.is_stale(trial.locks, trial.snapshot_position, owner.held_locks)
+        return self._history.is_stale(trial.locks, trial.snapshot_position, owner.held_locks, ignored)
 
     def lock_trial(
         self, owner: LockOwner, trial: Trial, is_stale: bool, predecessors: Container[LockOwner] = ()
@@ -155,7 +150,7 @@ class TrialRunner:
             self._outbox.counters["stale_trials"] += 1
             if task.stale_count + 1 >= _MAX_STALE_COUNT:
                 locks = self._estimator.coarsen_locks(locks, 0)
-        if not self._locks.acquire(owner, locks, predecessors, not (is_stale and owner.is_claiming)):
+        if not self._locks.acquire(owner, locks, predecessors):
             return Wait.RESUME
         if is_stale:
             task.stale_count += 1
@@ -189,27 +184,13 @@ class TrialRunner:
             waits_for_locks = awaited is Wait.RESUME and task.owner.blockers
             trace.enter_phase("locks" if waits_for_locks else "trial_queue")
         if isinstance(awaited, TrialRequest):
-            is_claim = awaited.may_assume and self._estimator.has_ordered_claim(awaited.steps)
-            (self._claim_requests if is_claim else self._requests)[task] = awaited
+            self._requests[task] = awaited
         elif not isinstance(awaited, Wait):
             self._submit_job(awaited, [task])
         elif awaited is Wait.RESUME:
             task.is_suspended = True
         else:
             self._deferred.get(awaited, self.runnable).append(task)
-
-    def _submit_claims(self) -> None:
-        """Run one job of ordered claims at a time. The next would fail with every claim that it assumed."""
-        if self._claim_job is not None and self._clock.now < self._claim_job[1]:
-            self._alarm.time = min(self._alarm.time, self._claim_job[1])
-            return
-        requests = self._claim_requests
-        for task in [task for task in requests if self._tasks.get(task.owner) is not task]:
-            del requests[task]
-            task.evaluation.close()
-        if tasks := sorted(requests, key=lambda task: task.owner.rank)[:_MAX_REQUEST_COUNT]:
-            self._claim_job = tasks, self._clock.now + _SLOW_CLAIM_JOB_SECONDS
-            self._submit_job(RunTrials(list(map(requests.pop, tasks))), tasks)
 
     def _submit_job(self, job: RunTrials | CaptureStep | RunLargeStep, tasks: list[_Task]) -> None:
         self._job_start_times.append(self._clock.now)
@@ -223,13 +204,11 @@ class TrialRunner:
         self, tasks: list[_Task], start_time: float, position: int, result: list[Trial] | Trial
     ) -> None:
         self._job_start_times.remove(start_time)
-        if self._claim_job is not None and self._claim_job[0] is tasks:
-            self._claim_job = None
         for task, trial in zip(tasks, result if isinstance(result, list) else [result], strict=True):
             if trial.snapshot_position < position:
                 trial.snapshot_position = position
             self._advance_task(task, trial)
-        self._history.end_trial(position)
+        self._history.end_trial()
 
     def _end_waits(self, wait: Wait) -> None:
         self.runnable += self._deferred[wait]

@@ -28,7 +28,6 @@ from dejima.backends.postgresql.schema import absent_members, installation
 from dejima.backends.postgresql.sessions.database import SessionDatabase, build_ended_session_error
 from dejima.backends.postgresql.sessions.drawn_keys import DrawnKeyChecker, LockedTableError
 from dejima.backends.postgresql.sessions.host import SessionHost
-from dejima.backends.postgresql.trials.bases import BaseDetacher
 from dejima.backends.postgresql.trials.capture import Capture
 from dejima.backends.postgresql.trials.pool import MAX_CONNECTION_COUNT, RunnerPool
 from dejima.backends.postgresql.trials.requests import RequestRunner
@@ -105,7 +104,6 @@ class PostgresqlDatabase(Engine):
         connection.on_wait = lambda seconds: self.blockers.remove_blockers(
             self.store.connection.backend_pid, seconds
         )
-        self._bases = BaseDetacher(self._runner.views, self._executor)
         self._staged_writes = StagedWrites(url, self.store)
         self._lock_classifier = LockClassifier(self.pool.use_connection)
         self.requests = RequestRunner(
@@ -185,20 +183,13 @@ class PostgresqlDatabase(Engine):
         self.store.is_recovering = False
         try:
             self.backend.check_writability()
-            detached = list(map(self._bases.detach_base, requests))
             tried_details: set[str] = set()
             is_partial = any(step.is_partial for request in requests for step in request.steps)
-            run_batch = partial(self._executor.claims.run_batch, detached, self._run_complete_trials)
+            run_batch = partial(self._executor.claims.run_batch, requests, self._run_complete_trials)
             statements = (each for request in requests for step in request.steps for each in step.statements)
             trials = self._drawn_keys.run_trials(() if is_partial else statements, run_batch)
             while not is_partial and self._skip_duplicate_keys(trials, tried_details):
                 trials = run_batch()
-            if indexes := [n for n, each in enumerate(detached) if not self._bases.is_valid(each, trials[n])]:
-                repeated = self._executor.claims.run_batch(
-                    [requests[n] for n in indexes], self._run_complete_trials
-                )
-                for index, trial in zip(indexes, repeated, strict=True):
-                    trials[index] = trial
         except StepError as error:
             if isinstance(error, LockedTableError) and len(requests) > 1:  # Refuse only those that draw keys.
                 return [self.run_trials([request])[0] for request in requests]
@@ -226,7 +217,7 @@ class PostgresqlDatabase(Engine):
 
     def _run_complete_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         start_time = monotonic()
-        trials = self._bases.run_with_returned_rows(requests, self._run_requests)
+        trials = self._run_requests(requests)
         self._complete_trials(requests, trials, start_time)
         self.unblock_trials(trials)
         self._classify_locks(trials)

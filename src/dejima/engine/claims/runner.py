@@ -12,19 +12,19 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import replace
 from functools import lru_cache
-from itertools import takewhile
 from time import monotonic
-from typing import Any, Generic, NamedTuple, TypeVar
+from typing import Any, Generic, TypeVar
 
 from msgspec import json
 
 from dejima.engine import waiting
 from dejima.engine.backend import Backend
-from dejima.engine.claims.range_changes import RangeTracker
 from dejima.engine.interface import Trial, TrialRequest
 from dejima.model.changes import LockKey, LockSet, Row
+from dejima.model.spans import have_conflict
 from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER, Claim
 from dejima.rules.locks.conditions import get_parameter_key
+from dejima.rules.locks.planner import LockPlanner
 from dejima.rules.locks.statements import StatementPlan, format_key_parameter
 from dejima.rules.views.columns import find_key_columns
 from dejima.rules.views.plan import ViewPlan
@@ -42,15 +42,6 @@ current_request: ContextVar[TrialRequest | None] = ContextVar("current_request",
 """The request of the trial that runs in this greenlet."""
 
 
-class RunningClaim(NamedTuple):
-    """A row that an ordered claim of a running request has taken."""
-
-    request: TrialRequest
-    order_key: LockKey
-    old_image: Row
-    row_id: Row
-
-
 def _wait_briefly_while(is_blocked: Callable[[], bool]) -> None:
     deadline = monotonic() + _MAX_PENDING_SECONDS
     while is_blocked() and monotonic() < deadline:
@@ -60,16 +51,9 @@ def _wait_briefly_while(is_blocked: Callable[[], bool]) -> None:
 class ClaimRegistry:
     """What the trials of the running `run_trials` calls have claimed. The protocol locks it afterwards."""
 
-    def __init__(self) -> None:
+    def __init__(self, planner: LockPlanner) -> None:
+        self._planner = planner
         self.claimants: dict[LockKey, TrialRequest] = {}
-        self.ranges = RangeTracker()
-        self.needed_operations: dict[int, list[Any]] = {}
-        """By the `id` of each request that may ask for one, the base that its ordered claims need."""
-        self._isolated_requests: set[int] = set()
-        self._running_batches: list[Sequence[TrialRequest]] = []
-        self.running_claims: list[RunningClaim] = []
-        self.assumed_rows: dict[int, set[Row]] = {}
-        """`Trial.assumed_rows` by the `id` of a running request."""
         self.skippable_keys: dict[int, list[LockKey]] = {}
         """`Trial.skippable_keys` by the `id` of a running request."""
         self.view_plans: list[tuple[str, Sequence[str], ViewPlan]] = []
@@ -96,63 +80,26 @@ class ClaimRegistry:
         """Return the trials of `run_requests`, which must set `current_request` for each."""
         self._excluded_keys.clear()
         token = current_request.set(None)
-        self._running_batches.append(requests)
         try:
             trials = run_requests(requests)
-            for request, trial in zip(requests, trials, strict=True) if self.assumed_rows else ():
-                trial.assumed_rows = self.assumed_rows.get(id(request), ())
             for request, trial in zip(requests, trials, strict=True) if self.claimants else ():
                 trial.claimed_keys = [key for key, each in self.claimants.items() if each is request]
                 trial.skippable_keys = self.skippable_keys.get(id(request), ())
-            for trial in trials if self.key_names else ():
-                trial.changes_ordered_range = self.ranges.add_operations(trial.operations)
-            if assumed_rows := {row for trial in trials for row in trial.assumed_rows}:
-                _wait_briefly_while(lambda: self._has_earlier_claim(requests, assumed_rows))
+            for request, trial in zip(requests, trials, strict=True):
+                if request.skipped_base:
+                    skipped_locks = self._planner.lock_skipped_rows(request.skipped_base)
+                    trial.needs_base = have_conflict(trial.locks, skipped_locks)
             return trials
         finally:
-            self._running_batches = [each for each in self._running_batches if each is not requests]
             current_request.reset(token)
             self._excluded_keys.clear()
-            for request in requests if self.assumed_rows else ():
-                self.assumed_rows.pop(id(request), None)
             for request in requests if self.skippable_keys else ():
                 self.skippable_keys.pop(id(request), None)
-            if self.claimants or self.running_claims:
+            if self.claimants:
                 finished = set(map(id, requests))
-                self.running_claims = [each for each in self.running_claims if id(each[0]) not in finished]
                 self.claimants = {
                     key: each for key, each in self.claimants.items() if id(each) not in finished
                 }
-
-    @contextmanager
-    def isolate_request(self, request: TrialRequest) -> Iterator[None]:
-        """Enclose a run of `request` in a transaction of its own, which replaces any earlier run."""
-        self.assumed_rows.pop(id(request), None)
-        self.skippable_keys.pop(id(request), None)
-        self._isolated_requests.add(id(request))
-        try:
-            yield
-        finally:
-            self._isolated_requests.remove(id(request))
-
-    def list_running_claims(self, request: TrialRequest, order_key: LockKey) -> list[Row]:
-        """Return the rows that `request` leaves to other running ones. An isolated one ignores later ones."""
-        claims = [
-            each
-            for each in self.running_claims
-            if each.order_key == order_key and each.request is not request
-        ]
-        if claims and id(request) in self._isolated_requests:
-            requests = (each for batch in self._running_batches for each in batch)
-            earlier = set(map(id, takewhile(lambda each: each is not request, requests)))
-            claims = [each for each in claims if id(each.request) in earlier]
-        return [each.old_image for each in claims]
-
-    def _has_earlier_claim(self, requests: Sequence[TrialRequest], row_ids: set[Row]) -> bool:
-        """Return whether an earlier batch has claimed one of the rows. The protocol must lock it first."""
-        batches = takewhile(lambda each: each is not requests, self._running_batches)
-        earlier = {id(request) for batch in batches for request in batch}
-        return any(id(each.request) in earlier and each.row_id in row_ids for each in self.running_claims)
 
     def list_excluded_keys(self, request: TrialRequest, name: str) -> list[LockKey]:
         """Return the keys of the prefix `name` that `is_excluded` probably holds for."""

@@ -77,7 +77,7 @@ class SqlExecutor:
         self.add_operation_locks = self.planner.add_operation_locks
         self.add_intention_locks = self.planner.escalator.add_intention_locks
         self.coarsen_locks = self.planner.escalator.coarsen_locks
-        self.claims = ClaimRegistry()
+        self.claims = ClaimRegistry(self.planner)
         self._rules: dict[str, CompiledStatement] = {}
 
     @property

@@ -5,7 +5,7 @@ checksums agree have seen the same deltas, so their copies change identically.
 """
 
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from dejima.engine.amendments.versions import EARLY_ROUND, has_amendment
@@ -29,6 +29,7 @@ StepChanges = dict[int, list[RowChange]]
 Results = dict[int, StepResult]
 
 _PACKED_ROWS_PER_ROW = 8
+_NO_CHANGES: Mapping[int, tuple[str, list[RowChange]]] = {}
 
 
 class _Input(NamedTuple):
@@ -91,6 +92,7 @@ class Cascade:
         "pending_deltas",
         "side_effects",
         "size_error",
+        "transferred_changes",
         "writer_check",
     )
 
@@ -108,6 +110,11 @@ class Cascade:
         """By step index, the last round in which this peer may amend it."""
         self.side_effects: dict[int, SideEffects] = {}
         """By step index, those of the inputs."""
+        self.transferred_changes: Mapping[int, tuple[str, list[RowChange]]] = _NO_CHANGES
+        """By step index, the group and changes from which the coordinator of transferred writes starts.
+
+        They were told in another attempt, so this one sends them to their group again.
+        """
         self.is_packed = False
         self.may_stay_packed = True
         self._constrained_groups: tuple[str, ...] = ()
@@ -235,6 +242,8 @@ class Cascade:
     def build_steps(self, excluded: Container[int] = ()) -> dict[int, Step]:
         """Return a step for each index that has input, leaving out the inputs with `excluded` indexes."""
         steps: dict[int, Step] = {}
+        for index, entry in self.transferred_changes.items():
+            steps[index] = Step(incoming=[entry])
         for input_index, (group, changes_by_step, _) in enumerate(self._inputs):
             if input_index in excluded:
                 continue

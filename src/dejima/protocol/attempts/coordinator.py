@@ -46,7 +46,6 @@ from dejima.protocol.messages import (
     COALESCED_BATCH,
     Batch,
     Blocking,
-    Contended,
     Finished,
     Floor,
     FloorRequest,
@@ -76,7 +75,7 @@ from dejima.protocol.transactions.transaction import Transaction
 
 _MAX_HINT_REPETITIONS = 3
 _MAX_UNORDERED_ABORT_COUNT = 4
-"""After this many aborts, a write follows only older attempts, so that it cannot starve."""
+"""After this many aborts, a write follows only older attempts and is not transferred, so it cannot starve."""
 _PROBE_TICKS = 4
 _LATE_VOTE_SECONDS = 0.04
 _REPORT_MARGIN_TICKS = 10
@@ -86,6 +85,26 @@ _VOTE_TIMEOUT_MARGIN_TICKS = 15
 
 def _get_allowance(attempt: CoordinatorState) -> int:
     return get_size_allowance(attempt.participation.cascade.get_row_count())
+
+
+def _is_queued_batch(attempt: CoordinatorState) -> bool:
+    batch = attempt.participation.header.batch
+    return batch is not None and (bool(batch.host) or batch.is_transferred)
+
+
+def _may_transfer(participation: ParticipantState) -> bool:
+    """Return whether another coordinator's batch could replay the writes of a new attempt."""
+    header = participation.header
+    return (
+        (header.batch is None or header.batch is COALESCED_BATCH)
+        and not (header.hints or participation.predecessors or participation.cascade.is_packed)
+        and participation.connection_id is None
+        and not participation.needs_prepare
+        and all(
+            entry.may_transfer and entry.abort_count < _MAX_UNORDERED_ABORT_COUNT
+            for entry in participation.transactions.values()
+        )
+    )
 
 
 @dataclass(eq=False)
@@ -132,7 +151,7 @@ class Coordinator:
             batch,
         )
         header.protocol_level = self._roster.protocol_level
-        header.may_follow_younger = not (batch and batch.host) and all(
+        header.may_follow_younger = not (batch and (batch.host or batch.is_transferred)) and all(
             [entry.abort_count < _MAX_UNORDERED_ABORT_COUNT for entry in transactions]  # noqa: C419
         )
         participation = self._participant.join_attempt(header, dict(enumerate(transactions)))
@@ -140,7 +159,7 @@ class Coordinator:
             # An amendment fails all successors, so retries that pipeline again take quadratic work.
             participation.may_pipeline = not any(entry.abort_count for entry in transactions)
         for transaction in transactions:
-            transaction.attempt_id = participation.attempt_id
+            transaction.attempt_id, transaction.transferred_result = participation.attempt_id, None
             if transaction.session is not None and (captured := transaction.captured) is not None:
                 self._locks.transfer(transaction.session, participation)
                 participation.connection_id = captured.connection_id
@@ -173,9 +192,31 @@ class Coordinator:
         self._attempts.renumber_attempt(participation, number)
         header.timestamp, header.round_trip_ms = self._order.read_clock(), self._links.own_round_trip_ms
         header.clock_offset_seconds = self._order.compute_clock_offset()
+        header.may_transfer = self._roster.alliance.settings.contention_queues and _may_transfer(
+            participation
+        )
         participation.start_tick = self._clock.tick
         if participation.trace:
             participation.trace.votes = ReplyTrace(self._clock)
+
+    def transfer_attempt(self, attempt: CoordinatorState, owner: str) -> None:
+        """Turn `attempt` into a ticket for the batches of `owner`, and end it at all other members."""
+        attempt.owner = owner
+        self._attempts.withdraw_revisions(attempt.participation)
+        for peer in self._list_informed_peers(attempt):
+            if peer not in (owner, self._roster.name):
+                self._outbox.send(peer, Finished(attempt.participation.header.number))
+
+    def resume_transferred(self, attempt: CoordinatorState, *, is_committed: bool) -> None:
+        """The batch that had the ticket `attempt` is decided."""
+        attempt.progress_tick = self._clock.tick
+        if is_committed:
+            del self.collecting[attempt.participation.header.number]
+            attempt.enter_phase(CoordinatorPhase.ENDED)
+            self._attempts.discard_attempt(attempt.participation)
+            self._delivery.schedule_trim()
+        elif attempt.deferred_abort is not None:
+            self.abort_attempt(attempt, attempt.deferred_abort)
 
     def withdraw_attempt(self, participation: ParticipantState) -> None:
         attempt = self.collecting.pop(participation.header.number)
@@ -191,6 +232,8 @@ class Coordinator:
         if attempt is None:
             self._delivery.answer_query(sender, vote.number)
             return
+        if attempt.owner and not (sender == attempt.owner and vote.vote_type is VoteType.ABORTED):
+            return
         for group in vote.checksums:
             if sender not in self._groups[group].members:
                 raise ProtocolViolationError(f"{sender} votes on group {group!r}, of which it is no member")
@@ -198,7 +241,7 @@ class Coordinator:
         if previous is not None and previous.sequence >= vote.sequence:
             return
         if vote.vote_type is VoteType.ABORTED:
-            attempt.votes[sender] = vote  # The sender keeps its locks until it is told of the abort.
+            attempt.record_vote(sender, vote, self._groups)  # It keeps its locks until told of the abort.
             self.abort_attempt(
                 attempt, Failed(vote.refusals[0], vote.failed_steps) if vote.refusals else Interrupted()
             )
@@ -219,6 +262,8 @@ class Coordinator:
     def handle_progress(self, sender: str, progress: Progress) -> None:
         if (attempt := self.collecting.get(progress.number)) is not None:
             attempt.progress_tick = self._clock.tick
+            if progress.is_stalled and attempt.is_blocking:  # Whatever it blocks may hold up its queue.
+                self.abort_attempt(attempt, Conflict())
 
     def handle_wound(self, sender: str, wound: Wound) -> None:
         attempt = self.collecting.get(wound.number)
@@ -233,8 +278,7 @@ class Coordinator:
     def handle_failover(self, node: str) -> None:
         """The former primary may have lost a turn's delta, and all later turns would await its timeout."""
         for attempt in list(self.collecting.values()):
-            batch = attempt.participation.header.batch
-            is_open_turn = batch is not None and batch.host and attempt.phase is CoordinatorPhase.COLLECTING
+            is_open_turn = _is_queued_batch(attempt) and attempt.phase is CoordinatorPhase.COLLECTING
             if is_open_turn and node in self._list_awaited_peers(attempt):
                 self.abort_attempt(attempt, Interrupted())
 
@@ -249,12 +293,6 @@ class Coordinator:
         participation = self._attempts.participations.get((sender, message.number))
         if participation is not None and message.host in self._roster.alliance.peers:
             self._hot_keys.record_conflict(participation.held_locks, message.host)
-
-    def handle_contended(self, sender: str, message: Contended) -> None:
-        if (attempt := self.collecting.get(message.number)) is not None:
-            participation = attempt.participation
-            if self._hot_keys.add_contended(list(participation.transactions.values()), sender):
-                self.abort_attempt(attempt, Conflict())  # Its writes would keep the turns waiting.
 
     def handle_floor_request(self, sender: str, request: FloorRequest) -> None:
         if (attempt := self.collecting.get(request.number)) is not None:
@@ -271,7 +309,11 @@ class Coordinator:
         clock = self._clock
         for attempt in list(self.collecting.values()):
             age_ticks = clock.tick - attempt.participation.start_tick - clock.slack_ticks
-            if attempt.phase is not CoordinatorPhase.COLLECTING or age_ticks < _PROBE_TICKS:
+            if (
+                attempt.phase is not CoordinatorPhase.COLLECTING
+                or age_ticks < _PROBE_TICKS
+                or attempt.is_bound
+            ):
                 continue
             for peer in self._list_awaited_peers(attempt):
                 self._detector.probe_node(peer)
@@ -297,7 +339,10 @@ class Coordinator:
         return max(map(self._links.get_delay, peers), default=0.0)
 
     def abort_attempt(self, attempt: CoordinatorState, reason: AbortReason) -> None:
-        """End an attempt that has not been proposed."""
+        """End an attempt that has not been proposed, as soon as no batch can commit its write."""
+        if attempt.is_bound:
+            attempt.deferred_abort = attempt.deferred_abort or reason
+            return
         del self.collecting[attempt.participation.header.number]
         if not isinstance(reason, Diverted):
             self._outbox.counters["aborted_attempts"] += 1
@@ -306,16 +351,22 @@ class Coordinator:
     def _announce_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:
         participation = attempt.participation
         attempt.enter_phase(CoordinatorPhase.ENDED)
-        self._absences.announce_abort(attempt, reason)
+        if not (participation.header.batch and participation.header.batch.is_transferred):
+            self._absences.announce_abort(attempt, reason)  # It would name a member of another's write.
         if not participation.is_decided:
             self._attempts.discard_attempt(participation)
-        labels = [self._roster.group_labels[group] for group in participation.cascade.checksums]
-        if groups := [*labels, *attempt.unbalanced_groups]:
-            members = (member for group in groups for member in self._groups[group].members)
-            for peer in dict.fromkeys([*attempt.votes, *members]):
+        if peers := self._list_informed_peers(attempt):
+            for peer in peers:
                 self._outbox.send(peer, Finished(participation.header.number))
             self._delivery.schedule_trim()
         attempt.policy.handle_abort(attempt, reason)
+
+    def _list_informed_peers(self, attempt: CoordinatorState) -> list[str]:
+        """Return the peers that may have a delta of `attempt`, as far as this one knows."""
+        labels = [self._roster.group_labels[group] for group in attempt.participation.cascade.checksums]
+        groups = [*labels, *attempt.unbalanced_groups]
+        members = (member for group in groups for member in self._groups[group].members)
+        return list(dict.fromkeys([*attempt.votes, *members])) if groups else []
 
     def _record_vote(self, attempt: CoordinatorState, sender: str, vote: Vote) -> None:
         is_remote_conflict = vote.vote_type is VoteType.BLOCKED and sender != self._roster.name
@@ -330,7 +381,7 @@ class Coordinator:
         self.leads.announce_lead(attempt, sender, vote)
 
     def _evaluate(self, attempt: CoordinatorState) -> None:
-        if self._detector.unreachable and self._abort_if_unreachable(attempt):
+        if attempt.owner or (self._detector.unreachable and self._abort_if_unreachable(attempt)):
             return
         if attempt.is_wounded and attempt.is_blocked():
             self._outbox.counters["wounded_attempts"] += 1
@@ -452,6 +503,8 @@ class Coordinator:
         A participant that seals or restarts releases its locks, so its deltas may be stale when refused.
         A single other one voted under this peer's first locks, unless they were shared with a predecessor.
         """
+        if (batch := attempt.participation.header.batch) is not None and batch.is_transferred:
+            return True  # Only a commit makes the refusal of a transferred write final.
         unchecked = self._list_unchecked_peers(attempt)
         has_later_locks = attempt.participation.predecessors or attempt.participation.cascade.input_count
         awaits_apply = any(vote.has_unapplied_predecessors for vote in attempt.votes.values())
@@ -489,7 +542,7 @@ class Coordinator:
             participation.attempt_id, header.incarnations, record, self._handle_decided
         )
         # The groups of unrelated writes would move the center, for as long as the key stays hot.
-        if self._hot_keys.hosts and header.batch is not COALESCED_BATCH:
+        if self._hot_keys.hosts and (header.batch is None or header.batch.host):
             groups = (self._groups[label] for vote in votes.values() for label in vote.checksums)
             if host := self._hot_keys.select_host(participation.held_locks, groups):
                 for peer in votes:
@@ -510,6 +563,9 @@ class Coordinator:
         attempt.policy.handle_commit(attempt)
 
     def _list_awaited_peers(self, attempt: CoordinatorState) -> Iterator[str]:
+        if attempt.owner:
+            yield attempt.owner
+            return
         yield from attempt.non_yes_votes
         if attempt.is_rechecking:
             yield from self._list_unchecked_peers(attempt)
@@ -518,11 +574,10 @@ class Coordinator:
 
     def _awaits_neighbour_report(self, attempt: CoordinatorState, peer: str) -> bool:
         """Only a neighbour of the unreachable `peer` can tell which steps of a queued batch need it."""
-        participation = attempt.participation
-        batch, age_ticks = participation.header.batch, self._clock.tick - participation.start_tick
+        age_ticks = self._clock.tick - attempt.participation.start_tick
         timeout_ticks = self._detector.timeout_ticks + 2 * self._clock.slack_ticks + _REPORT_MARGIN_TICKS
         is_recent = age_ticks < timeout_ticks and self._detector.probe_node(peer) < 2 * timeout_ticks
-        return batch is not None and bool(batch.host) and is_recent
+        return _is_queued_batch(attempt) and is_recent
 
     def _yield_if_suspected(self, attempt: CoordinatorState) -> bool:
         for peer in self._list_awaited_peers(attempt) if attempt.is_blocking and attempt.may_yield else ():

@@ -133,6 +133,12 @@ class CoordinatorState:
     """The peer and `only_deferred` of each `Proceed` with `receivers`."""
     granted_rounds: dict[str, int] = field(default_factory=dict)
     """The last round of amendments that each peer was granted."""
+    owner: str = ""
+    """The peer whose batch has used this attempt as a ticket. The attempt itself is then never proposed."""
+    is_bound: bool = False
+    """A batch of `owner` that is undecided here has the write."""
+    deferred_abort: AbortReason | None = None
+    """Takes effect once that batch has ended without the write."""
 
     def awaits_amendment(self) -> bool:
         return any(self.votes[peer].granted_round < number for peer, number in self.granted_rounds.items())
@@ -199,6 +205,7 @@ class CoordinatorState:
             is_open=self.phase is not CoordinatorPhase.ENDED,
             private_attempt_has_no_delta=not (is_private and participation.cascade.checksums),
             non_yes_votes_match_votes=self.non_yes_votes == vote_types,
+            ticket_has_no_revision=not (self.owner and (is_proposed or participation.revisions)),
             proposal_is_unconditional=not (is_proposed and self.list_open_conditions()),
             proposal_is_unanimous=not (is_proposed and (vote_types or self.unbalanced_groups)),
         )

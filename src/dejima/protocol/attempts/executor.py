@@ -15,19 +15,21 @@ from dejima.protocol.attempts.lock_waits import FollowPolicy, LockWaits
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase
 from dejima.protocol.attempts.propagation import Propagator
 from dejima.protocol.attempts.staging import Stager
-from dejima.protocol.attempts.steps import StepBuilder, Steps, may_become_large
+from dejima.protocol.attempts.steps import StepBuilder, Steps, list_invalid_tickets, may_become_large
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.trials import AttemptTrials, TrialRun
 from dejima.protocol.attempts.writers import WriterCheck
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.consensus import Consensus
 from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.contention.ranges import ClaimedRanges
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import VoteType
 from dejima.protocol.refusals import (
     create_conflict_refusal,
+    create_transfer_refusal,
     create_unreachable_refusal,
     create_witness_refusal,
 )
@@ -46,6 +48,7 @@ class Executor:
     _fencing: Fencing
     _consensus: Consensus
     _groups: Groups
+    _ranges: ClaimedRanges
     _waits: LockWaits
     _attempts: AttemptTable
     _steps: StepBuilder
@@ -59,9 +62,8 @@ class Executor:
         if participation.phase is not Phase.EVALUATING:
             self._attempts.discard_execution(participation)
         batch = participation.header.batch  # A turn delays all later turns, and mostly needs no statement.
-        self._runner.start_evaluation(
-            participation, self._evaluate(participation), batch is not None and batch.is_contended
-        )
+        is_urgent = batch is not None and (batch.is_contended or batch.is_transferred)
+        self._runner.start_evaluation(participation, self._evaluate(participation), is_urgent)
 
     def release_changes(self, participation: ParticipantState) -> None:
         """Send the changes that a `Proceed` has released. The execution is still valid and locked."""
@@ -110,7 +112,7 @@ class Executor:
             if not (
                 cascade.pending_deltas
                 and cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
-            ):
+            ) and not (participation.tickets and participation.has_unexecuted_ticket(execution)):
                 if cascade.writer_check is not None:
                     _add_writer_refusals(participation, cascade.writer_check, execution)
                 return attempts.record_execution(participation, execution)
@@ -131,7 +133,7 @@ class Executor:
         cascade, batch = participation.cascade, participation.header.batch
         client_run = participation.client_run
         may_follow = self._roster.alliance.settings.pipelining and participation.may_pipeline
-        policy = FollowPolicy(may_follow, may_follow and participation.origin is None)
+        policy, needs_routing = FollowPolicy(may_follow), not participation.held_locks
         if self._stager.stages:
             self._stager.cancel_stage(participation)
         while True:
@@ -148,12 +150,19 @@ class Executor:
                 yield Wait.POLL
                 continue
             steps, start_time = self._steps.build_steps(participation), self._clock.now
+            if needs_routing:
+                needs_routing = False
+                if self._ranges.route_claim(participation, steps.values()):
+                    yield from self._ranges.wait_for_range(participation)
+                    continue
             is_replayed = client_run is not None and client_run.replays_all_steps
-            may_rerun = batch is not None and cascade.input_count and not is_replayed
+            may_rerun = (
+                batch is not None and not batch.is_transferred and cascade.input_count and not is_replayed
+            )
             if may_rerun and self._unbatch_sessions(participation, steps):
                 return None
-            policy.may_assume &= not predecessors
-            run = yield from self._trials.run_steps(participation, steps, predecessors, policy.may_assume)
+            ranked_range = participation.range_key and self._ranges.get_ranked_range(participation)
+            run = yield from self._trials.run_steps(participation, steps, predecessors, ranked_range)
             if run is None:
                 continue
             if client_run is not None and is_replayed:
@@ -179,13 +188,13 @@ class Executor:
                         return None
                     if predecessors:
                         continue
-            if (wait := self._waits.lock_run(participation, run, policy)) is None:
+            if (wait := self._waits.lock_run(participation, run)) is None:
                 return run
             seconds = self._clock.now - start_time
             if wait is not Wait.RESUME:
                 yield wait
-            elif not (yield from self._waits.wait_for_locks(participation, run, policy, seconds)):
-                return None
+            else:
+                yield from self._waits.wait_for_locks(participation, run, policy, seconds)
 
     def _unbatch_sessions(self, participation: ParticipantState, steps: Steps) -> bool:
         """Fail the attempt and return True if a change has returned to a step before an interactive one.
@@ -227,6 +236,8 @@ class Executor:
         ):
             steps = [index for index in results if self._check_groups(results[index].changes) == refusal]
             failure = Failure(refusal, tuple(steps))
+        elif participation.tickets and (invalid_steps := list_invalid_tickets(participation, results)):
+            failure = Failure(create_transfer_refusal(self._roster.name), invalid_steps)
         elif participation.connection_id is not None and self._is_snapshot_stale(participation, run):
             failure = Failure(create_conflict_refusal(self._roster.name))
         if failure is not None:

@@ -1,7 +1,9 @@
 """The participant role: consumes deltas, votes, and resolves attempts whose coordinator is silent."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
+from dejima.engine.amendments.versions import decode_version
 from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
@@ -19,6 +21,7 @@ from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import (
+    Batch,
     Blocking,
     Delta,
     Header,
@@ -66,6 +69,8 @@ class Participant:
     def __post_init__(self) -> None:
         self.refusal: Refusal | None = None
         """The answer to new attempts of a peer that is stopping, or that cannot apply commits."""
+        self.add_transferred_steps: Callable[[ParticipantState, Batch], None]
+        """See `Tickets.add_steps`."""
         self._clock.add_timer(
             self._handle_tick, lambda: self._attempts.participations or self._transactions.unacknowledged
         )
@@ -102,9 +107,16 @@ class Participant:
             if seconds := self._links.slow_links.get(header.coordinator):
                 header.round_trip_ms = max(header.round_trip_ms, round(seconds * 1000))
             participation, refusal = self.join_attempt(header, {}), self.refusal or refusal
+            if header.may_transfer and sender == header.coordinator and not delta.ancestors:
+                tables = (decode_version(each).table for each in delta.steps.get(0, ()))
+                definition = self._groups.records[delta.group].definition
+                if not group.has_writers or all(definition.is_writer(sender, table) for table in tables):
+                    participation.transferable_delta = delta
             self._executor.start_evaluation(participation)
         elif participation.is_decided or participation.phase is Phase.RECOVERED:
             return
+        if header.batch is not None and header.batch.is_transferred:
+            self.add_transferred_steps(participation, header.batch)
         for index, digest in delta.key_digests.items() if delta.key_digests else ():
             participation.cascade.key_digests[index] = sender, digest
         if group.has_writers and is_acceptable:
@@ -115,6 +127,7 @@ class Participant:
             if participation.phase is not Phase.FAILED and (
                 participation.cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
                 or (group.has_writers and participation.cascade.update_writer_refusals())
+                or participation.has_unexecuted_ticket(participation.execution)
             ):
                 self._executor.start_evaluation(participation)
             else:
@@ -167,11 +180,7 @@ class Participant:
         """Tell the coordinator the state of `participation`, unless it is about to change anyway."""
         vote_type, execution = participation.get_vote_type(), participation.execution
         coordinator, number = participation.attempt_id
-        if (
-            vote_type is VoteType.BLOCKED
-            and not is_overdue
-            and (participation.is_claiming or not participation.blockers)
-        ):
+        if vote_type is VoteType.BLOCKED and not (is_overdue or participation.blockers):
             return  # It waits for a trial or for predecessors. That matters only to resolve a deadlock.
         checksums = {}
         for group, checksum in participation.cascade.checksums.items():
@@ -211,7 +220,9 @@ class Participant:
             vote.conditions = participation.list_conditions()
             vote.proposal = self._attempts.get_min_proposal(participation)
         vote.clock = self._order.read_clock()
-        if header.batch is not None and not header.batch.host:
+        if header.batch is not None and header.batch.is_transferred:
+            vote.steps = tuple(participation.execution.results)
+        elif header.batch is not None and not header.batch.host:
             vote.step_mask = sum([1 << index for index in participation.execution.results])
         participation.vote_record_count = self._outbox.record_count
         self._outbox.call_when_durable(self._release_vote, participation, vote)
@@ -263,7 +274,7 @@ class Participant:
         coordinator, number = participation.attempt_id
         allowance = get_size_allowance(participation.cascade.get_row_count())
         idle_ticks = self._clock.tick - participation.progress_tick - self._clock.slack_ticks
-        if idle_ticks >= _COORDINATOR_PROBE_TICKS and (participation.predecessors or participation.blockers):
+        if idle_ticks >= _COORDINATOR_PROBE_TICKS and participation.predecessors:
             self._resolve_deadlock(participation)
         if self._clock.tick % _PROGRESS_INTERVAL_TICKS == 0 and self._is_working(participation):
             self._outbox.send(coordinator, Progress(number))
@@ -283,14 +294,11 @@ class Participant:
 
     def _resolve_deadlock(self, participation: ParticipantState) -> None:
         """Apply wound-wait to pipelined attempts, which are exempt from it while they advance."""
-        if participation.is_speculative() or (participation.is_claiming and participation.blockers):
+        if participation.is_speculative():
             self.send_vote(participation, is_overdue=True)
-        for other in (
-            *participation.predecessors,
-            *(participation.blockers if participation.is_claiming else ()),
-        ):
+        for other in participation.predecessors:
             is_younger_holder = other.rank > participation.rank and other.held_locks
-            if is_younger_holder and isinstance(other, ParticipantState) and not other.is_decided:
+            if is_younger_holder and not other.is_decided:
                 self._outbox.send(other.header.coordinator, Wound(other.header.number))
 
     def _blocks_commits(self, participation: ParticipantState, allowance_ticks: int) -> bool:
@@ -323,8 +331,6 @@ class Participant:
 
     def _poll_queue_progress(self, participation: ParticipantState) -> bool:
         """Return whether a transaction ahead has ended recently. Its retry would have the same priority."""
-        if participation.is_claiming:
-            return self._clock.tick < participation.progress_tick + _QUERY_INTERVAL_TICKS
         previous_rank = participation.queue_head_rank
         participation.queue_head_rank = find_queue_head(participation).rank
         return participation.queue_head_rank[0] > previous_rank[0]

@@ -1,6 +1,6 @@
 """The state of one attempt at one participant, and its legal transitions."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from enum import Enum, auto
 from typing import NamedTuple, Protocol
 
@@ -14,7 +14,7 @@ from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.interface import InvalidStateError, check_invariants
-from dejima.protocol.messages import Header, Hint, Proceed, VoteType
+from dejima.protocol.messages import Delta, Header, Hint, Proceed, VoteType
 from dejima.protocol.records import Prepared
 from dejima.protocol.sequencer.apply_queue import ApplyLatch, ViewChanges
 from dejima.protocol.sequencer.locks import LockOwner
@@ -117,6 +117,7 @@ class ParticipantState(LockOwner):
         "hints",
         "is_blocking",
         "is_decided",
+        "is_queued",
         "is_rechecked",
         "latch",
         "may_be_prepared",
@@ -125,12 +126,14 @@ class ParticipantState(LockOwner):
         "may_pipeline",
         "may_withhold",
         "needs_prepare",
+        "on_decided",
         "origin",
         "partial_releases",
         "phase",
         "predecessors",
         "progress_tick",
         "queue_head_rank",
+        "range_key",
         "revision",
         "revisions",
         "skippable_keys",
@@ -138,8 +141,10 @@ class ParticipantState(LockOwner):
         "start_tick",
         "start_time",
         "successors",
+        "tickets",
         "timestamp",
         "transactions",
+        "transferable_delta",
         "vote_count",
         "vote_record_count",
     )
@@ -192,6 +197,16 @@ class ParticipantState(LockOwner):
         self.may_follow = False
         """It waits for locks, and would rather execute on top of their holders."""
         self.latch = ApplyLatch()
+
+        self.range_key: LockKey | None = None
+        """The range of its first ordered claim."""
+        self.transferable_delta: Delta | None = None
+        """The coordinator's first delta, if it has `Header.may_transfer`."""
+        self.is_queued = False
+        """That delta waits for a batch of this peer, so the attempt itself gets no further trial."""
+        self.tickets: dict[int, ParticipantState] = {}
+        """In a batch of transferred writes, this peer's own attempts by step index. It shares their locks."""
+        self.on_decided: tuple[Callable[[], None], ...] = ()
 
         self.granted_round = 0
         self.may_withhold = self.may_defer = True
@@ -258,6 +273,10 @@ class ParticipantState(LockOwner):
     def is_speculative(self) -> bool:
         """Return whether the vote depends on an attempt that is still undecided."""
         return self.phase is not Phase.FAILED and not all(other.is_decided for other in self.predecessors)
+
+    def has_unexecuted_ticket(self, execution: Execution | None) -> bool:
+        """Return whether `execution` lacks a write of this peer, whose step may have no input."""
+        return execution is not None and not self.tickets.keys() <= execution.results.keys()
 
     def has_unapplied_predecessors(self) -> bool:
         return any(other.phase is not Phase.APPLIED for other in self.predecessors)

@@ -1,8 +1,10 @@
 """Sends the changes of an execution to their groups, and derives the type of its vote."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from random import Random
+
+from msgspec import structs
 
 from dejima.engine.amendments.versions import AMENDMENT_PENDING
 from dejima.engine.interface import PUTBACK_MISMATCH, Accepted, Step
@@ -18,7 +20,7 @@ from dejima.protocol.attempts.transfer import DeltaTransfer
 from dejima.protocol.attempts.trials import AttemptTrials
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Delta, VoteType
+from dejima.protocol.messages import Batch, Delta, VoteType
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import ROW_CONSTRAINT_CODES, RULE_CODES, create_non_convergence_refusal
 from dejima.protocol.trial_runner import Evaluation
@@ -36,6 +38,12 @@ def _find_own_refusal(refusal: Refusal, trials: dict[frozenset[int], Results]) -
     codes = {RULE_REJECTED, refusal.code}.intersection(RULE_CODES)
     single_refusals = (results[0].refusal for subset, results in trials.items() if len(subset) == 1)
     return next((each for each in single_refusals if each and each.code in codes), None)
+
+
+def _select_steps(batch: Batch, steps: Collection[int]) -> Batch:
+    """Return what the receivers of `steps` may know of `batch`."""
+    tickets = {index: batch.tickets[index] for index in steps}
+    return structs.replace(batch, probes=batch.probes.intersection(steps), tickets=tickets)
 
 
 @dataclass(eq=False)
@@ -189,7 +197,11 @@ class Propagator:
             ancestors = cascade.list_ancestors()
             for group, steps in outgoing.items():
                 state = self._groups.states[group]
-                delta = Delta(participation.header, group, state.fingerprint, tag, ancestors, steps)
+                header = participation.header
+                if header.batch is not None and header.batch.is_transferred:
+                    header = structs.replace(header, batch=_select_steps(header.batch, steps))
+                delta = Delta(header, group, state.fingerprint, tag, ancestors, steps)
+                delta.is_only_delta = len(outgoing) == len(state.others) == 1
                 for index in steps:
                     if type(result := results[index]) is Accepted and result.side_effects:
                         items = result.side_effects.items()

@@ -4,7 +4,9 @@ from collections.abc import Container
 from dataclasses import dataclass
 
 from dejima.engine.chunks.encoding import unpack_operations
-from dejima.engine.interface import MISPREDICTED, Refused, Step, Trial
+from dejima.engine.interface import MISPREDICTED, Accepted, Refused, Step, Trial
+from dejima.model.changes import LockSet, merge_locks
+from dejima.model.spans import have_conflict
 from dejima.model.transactions import Refusal, Status
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
@@ -28,6 +30,33 @@ def may_become_large(participation: ParticipantState) -> bool:
     )
 
 
+def list_invalid_tickets(participation: ParticipantState, results: Results) -> tuple[int, ...]:
+    """Return the transferred steps whose replay may be stale, because another step writes what they read.
+
+    That is an earlier step or, for a probe, whose ticket outlasts the commit, any step. The clients' own
+    operations do not count: all tickets held their locks at the same time.
+    """
+    tickets, batch, invalid_steps = participation.tickets, participation.header.batch, []
+    assert batch is not None
+    written: LockSet = {}
+    is_unknown = False
+
+    def check_ticket(index: int) -> None:
+        if is_unknown or (written and have_conflict(tickets[index].held_locks, written)):
+            invalid_steps.append(index)
+
+    for index, result in results.items():
+        if index in tickets and index not in batch.probes:
+            check_ticket(index)
+        if type(result) is Accepted and result.operations:
+            locks = (result.putback_locks or {}) if index in tickets else result.locks
+            is_unknown |= locks is None
+            merge_locks(written, locks or {})
+    for index in batch.probes & tickets.keys():
+        check_ticket(index)
+    return tuple(invalid_steps)
+
+
 @dataclass(eq=False)
 class StepBuilder:
     _roster: Roster
@@ -39,7 +68,8 @@ class StepBuilder:
 
     def build_steps(self, participation: ParticipantState, excluded_inputs: Container[int] = ()) -> Steps:
         steps, batch = participation.cascade.build_steps(excluded_inputs), participation.header.batch
-        unclaimed = self._claim_tickets(participation, batch, steps) if batch and batch.tickets else ()
+        is_delegated = batch and batch.tickets and not batch.is_transferred
+        unclaimed = self._claim_tickets(participation, batch, steps) if batch and is_delegated else ()
         for index, transaction in participation.transactions.items():
             if index not in steps:
                 steps[index] = Step()
@@ -54,13 +84,15 @@ class StepBuilder:
             step.max_row_count = self._roster.max_inline_rows
             ticket = batch.tickets.get(index)
             step.origin = ticket[1][0] if ticket else participation.header.coordinator
+            if participation.tickets and index not in participation.tickets:
+                step.records_locks = True  # For `list_invalid_tickets`.
         for index in batch.probes & steps.keys():
             steps[index].is_probe = True
         return {index: None if index in unclaimed else steps[index] for index in sorted(steps)}
 
     def collect_results(self, participation: ParticipantState, steps: Steps, trial: Trial) -> Results:
         batch = participation.header.batch
-        if batch is None or not batch.tickets:
+        if batch is None or batch.is_transferred or not batch.tickets:
             return dict(zip(steps, trial.steps, strict=True))
         step_results = iter(trial.steps)
         results = {index: next(step_results) if step else self._mispredicted for index, step in steps.items()}
@@ -105,7 +137,7 @@ def _add_transaction(
         step.prediction = transaction.source.update
     elif transaction.captured is not None:
         step.replay = transaction.captured.operations
-    elif client_run is not None and (result := client_run.get_replayed_result(index)) is not None:
+    elif result := transaction.transferred_result or (client_run and client_run.get_replayed_result(index)):
         step.replay = result.client_operations or [
             operation for chunk in result.chunks for operation in unpack_operations(chunk)
         ]

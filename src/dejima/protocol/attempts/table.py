@@ -119,6 +119,21 @@ class AttemptTable:
             self.pending_voters[participation] = None
             self._fail_successors(participation)
 
+    def withdraw_revisions(self, participation: ParticipantState) -> None:
+        """Keep only the locks of an attempt that this peer coordinates and will never propose."""
+        self.fail_attempt(participation, Failure())
+        self.pending_voters.pop(participation, None)
+        if participation.awaited_locks is not None:
+            self._locks.cancel_wait(participation)
+        self._discard_revisions(participation)
+        participation.trace = None  # The batches have their own.
+
+    def _discard_revisions(self, participation: ParticipantState) -> None:
+        if participation.revisions:
+            participation.revisions = {}
+            self._order.remove_proposal(participation.attempt_id)
+            self._outbox.log(Discarded(participation.attempt_id))
+
     def prepare_revision(self, participation: ParticipantState, lead_seconds: float) -> None:
         """Log the current execution. The vote must wait until the record is durable."""
         attempt_id, header, execution = (
@@ -215,20 +230,22 @@ class AttemptTable:
             for transaction, outcome in revision.outcomes.items():
                 outcome.timeline = (transaction.arrival_time, participation.start_time, self._clock.now)
             self._transactions.unacknowledged[participation.attempt_id] = list(revision.outcomes)
+        for callback in participation.on_decided:
+            callback()
 
     def discard_attempt(self, participation: ParticipantState) -> None:
         participation.record_abort()
         self._runner.cancel_evaluation(participation)
         self._fail_successors(participation)
-        if participation.revisions:
-            self._order.remove_proposal(participation.attempt_id)
-            self._outbox.log(Discarded(participation.attempt_id))
+        self._discard_revisions(participation)
         if participation.may_be_prepared:
             self._preparer.discard_session(participation)
         for transaction in participation.transactions.values():
             self._unbind_transaction(participation, transaction)
         self._release_locks(participation)
         self._remove_attempt(participation)
+        for callback in participation.on_decided:
+            callback()
 
     def apply_decided(self) -> None:
         for timestamp, attempt_id in self._order.take_ready():
@@ -268,7 +285,9 @@ class AttemptTable:
     def handle_finished(self, sender: str, message: Finished) -> None:
         attempt_id = (sender, message.number)
         participation = self.participations.get(attempt_id)
-        if participation is None:
+        if message.steps:
+            self._transactions.acknowledge_steps(attempt_id, message.steps)
+        elif participation is None:
             self.finished.put(attempt_id, True)
             self._transactions.acknowledge_attempt(attempt_id)
         # An earlier boot may have applied and confirmed it on a disk that is now lost: ask the witnesses.
@@ -406,7 +425,7 @@ def _build_commit(
             continue
         commit.is_prepared |= transaction.captured is not None and transaction.captured.needs_prepare
         replayed = participation.client_run.get_replayed_result(index) if participation.client_run else None
-        source = transaction.captured or replayed or result
+        source = transaction.captured or transaction.transferred_result or replayed or result
         outcome = outcomes[transaction] = Outcome(
             Status.COMMITTED, commit.format_step_id(index), source.results, amendments=result.amended_rows
         )

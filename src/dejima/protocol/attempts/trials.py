@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from dejima.engine.interface import Refused, Step, Trial, TrialRequest
-from dejima.engine.jobs import LockEstimator
+from dejima.model.changes import LockKey
 from dejima.model.spans import HAS_SPANS
 from dejima.protocol.attempts import pipeline
 from dejima.protocol.attempts.cascade import Results
@@ -11,8 +11,8 @@ from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.steps import StepBuilder, Steps
 from dejima.protocol.membership.absence import AbsenceTracker
 from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.apply_queue import ViewChanges
-from dejima.protocol.sequencer.history import CommitHistory
 from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
 
@@ -30,12 +30,11 @@ class TrialRun:
 
 @dataclass(eq=False)
 class AttemptTrials:
+    _outbox: Outbox
     _locks: LockTable
     _runner: TrialRunner
     _tracker: Tracker
     _steps: StepBuilder
-    _history: CommitHistory
-    _estimator: LockEstimator
     _absences: AbsenceTracker
 
     def run_steps(
@@ -43,11 +42,11 @@ class AttemptTrials:
         participation: ParticipantState,
         steps: Steps,
         predecessors: pipeline.Predecessors,
-        may_assume: bool = False,
+        ranked_range: LockKey | None = None,
     ) -> Evaluation[TrialRun | None]:
         """Return None if the caller must select the predecessors again.
 
-        With `may_assume`, ordered claims select them.
+        With `ranked_range`, the first trial only skips the rows of `predecessors`, and delays no apply.
         """
         if not participation.held_locks:  # Later trials of the attempt must skip the same rows.
             participation.skipped_rows = self._absences.skipped_rows
@@ -57,21 +56,32 @@ class AttemptTrials:
             self._locks.written_keys,
             participation.connection_id,
             participation.held_locks,
-            may_assume=may_assume,
+            ranked_range=ranked_range,
             claimed_keys=participation.claimed_keys,
             skipped_rows=participation.skipped_rows,
         )
         withdrawn_steps: dict[int, Refused] = {}
         busy_count = 0
+        skipped_locks = [other.held_locks for other in predecessors] if ranked_range else []
         while True:
-            trial = (
-                (yield from _run_on_predecessors(request, predecessors)) if predecessors else (yield request)
-            )
+            if skipped_locks:
+                trial = yield from _run_beside_predecessors(request, predecessors)
+                if trial is not None and trial.needs_base:
+                    self._outbox.counters["replayed_bases"] += 1
+                    request.skipped_base, skipped_locks = (), []
+                    predecessors = pipeline.list_unapplied(predecessors)
+                    continue
+            elif predecessors:
+                trial = yield from _run_on_predecessors(request, predecessors)
+            else:
+                trial = yield request
             if trial is None:
                 return None
-            if may_assume and busy_count < _MAX_BUSY_CLAIM_COUNT and _is_blocked_claim(trial):
+            if participation.range_key and busy_count < _MAX_BUSY_CLAIM_COUNT and _is_blocked_claim(trial):
                 busy_count += 1  # Its locks would stop or wound the chain of its range.
                 yield Wait.DATABASE
+                if any(other.execution is None or not other.held_locks for other in predecessors):
+                    return None
                 continue
             withdrawn = self._tracker.is_enabled and self._tracker.find_withdrawn_step(request.steps, trial)
             if not withdrawn or withdrawn[0] == len(request.steps) - 1:
@@ -88,29 +98,15 @@ class AttemptTrials:
         if trial.skippable_keys or self._absences.has_table_readers:
             self._absences.record_trial(participation, request.steps, trial)
         results = self._steps.collect_results(participation, steps, trial)
-        if trial.assumed_rows or (may_assume and trial.changes_ordered_range):
-            assumed = self._find_assumed_predecessors(participation, trial)
-            if trial.assumed_rows or assumed is not None:
-                return TrialRun(trial, results, assumed or (), assumed is None, view_changes)
-        return TrialRun(
-            trial, results, predecessors, self._runner.is_stale(participation, trial), view_changes
-        )
-
-    def _find_assumed_predecessors(
-        self, participation: ParticipantState, trial: Trial
-    ) -> pipeline.Predecessors | None:
-        """Return the attempts on top of which `trial` is valid, or None if it must run again."""
-        holders = self._locks.list_holders(participation, trial.locks)
-        predecessors = pipeline.extend_predecessors(participation, holders)
-        applied = self._history.list_conflicting_operations(trial.locks, trial.snapshot_position)
-        if predecessors is None or applied is None:
-            return None
-        base = applied + pipeline.concatenate_operations(predecessors)
-        return predecessors if self._estimator.is_valid_on_base(trial, base) else None
+        is_stale = self._runner.is_stale(participation, trial, skipped_locks)
+        if skipped_locks:
+            predecessors = pipeline.list_unapplied(predecessors)
+        return TrialRun(trial, results, predecessors, is_stale, view_changes)
 
     def lock_run(self, participation: ParticipantState, run: TrialRun) -> Wait | None:
         """Like `TrialRunner.lock_trial`."""
-        wait = self._runner.lock_trial(participation, run.trial, run.is_stale, run.predecessors)
+        sharers = (*run.predecessors, *participation.tickets.values())
+        wait = self._runner.lock_trial(participation, run.trial, run.is_stale, sharers)
         if wait is None:
             participation.claimed_keys = run.trial.claimed_keys
         if run.predecessors and wait is not Wait.RESUME:
@@ -132,6 +128,16 @@ def _is_blocked_claim(trial: Trial) -> bool:
     return HAS_SPANS in trial.locks and any(
         step.refusal and step.refusal.code in ("database_busy", "database_contended") for step in trial.steps
     )
+
+
+def _run_beside_predecessors(
+    request: TrialRequest, predecessors: pipeline.Predecessors
+) -> Evaluation[Trial | None]:
+    """Unless it has `needs_base`, the result is the same before, during and after their applies."""
+    request.skipped_base = pipeline.concatenate_operations(predecessors)
+    executions = {other: other.execution for other in predecessors}
+    trial: Trial = yield request
+    return trial if all(other.execution is execution for other, execution in executions.items()) else None
 
 
 def _run_on_predecessors(

@@ -25,6 +25,7 @@ from dejima.protocol.contention.hot_keys import HotKeys
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import COALESCED_BATCH
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.recent import RecentMap
 from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.transactions.retries import RetryTable
 from dejima.protocol.transactions.table import TransactionTable
@@ -53,6 +54,8 @@ class Coalescer(BatchPolicy):
     def __post_init__(self) -> None:
         self._attempts: list[CoordinatorState] = []
         self._suspended_until = 0.0
+        self._excluded_until: RecentMap[int, float] = RecentMap(512)
+        """By statement template."""
         self._clock.add_timer(self._divide_slow_attempts)
 
     def start_attempts(self, transactions: list[Transaction]) -> list[Transaction]:
@@ -68,10 +71,12 @@ class Coalescer(BatchPolicy):
         remainder = []
         for transaction in transactions:
             is_shared = self._transactions.shared_templates.get(transaction.get_template())
-            if is_shared is None or (is_shared and is_suspended) or self._is_likely_blocked(transaction):
+            is_excluded = self._clock.now < (self._excluded_until.get(transaction.get_template()) or 0.0)
+            is_excluded |= is_shared is None or (is_shared and is_suspended)
+            if is_excluded or self._is_likely_blocked(transaction):
                 remainder.append(transaction)
             else:
-                candidates.setdefault((is_shared, transaction.max_step_count), []).append(transaction)
+                candidates.setdefault((bool(is_shared), transaction.max_step_count), []).append(transaction)
         for (_, max_count), group in candidates.items():
             for start in range(0, len(group), max_count):
                 steps = group[start : start + max_count]
@@ -84,6 +89,10 @@ class Coalescer(BatchPolicy):
                 self._attempts.append(self._coordinator.start_attempt(steps, priority, self, COALESCED_BATCH))
                 self._clock.keep_ticking()
         return remainder
+
+    def exclude_template(self, transaction: Transaction) -> None:
+        """Give writes like `transaction` their own attempts, which the owner of a range can take over."""
+        self._excluded_until.put(transaction.get_template(), self._clock.now + _SUSPENSION_SECONDS)
 
     def check_trial(self, attempt: CoordinatorState, trial: Trial) -> AbortReason | None:
         """Abort if one write would make another wait for a lock, a turn or other peers."""

@@ -9,13 +9,9 @@ from dejima.model.changes import EXCLUSIVE, LockKey, LockSet
 from dejima.protocol.clock import Clock
 from dejima.protocol.membership.roster import Roster, compute_distances
 from dejima.protocol.recent import RecentMap
-from dejima.protocol.transactions.transaction import Transaction
 
 _CONFLICTS_PER_SECOND = 4
 _HOT_SECONDS = 10.0
-_HOT_TEMPLATE_SECONDS = 1.0
-MIN_RIVAL_COUNT = 6
-"""Fewer attempts that need one lock only pipeline, because turns would also order unrelated writes."""
 _MAX_INSPECTED_LOCKS = 256
 
 
@@ -37,9 +33,6 @@ class HotKeys:
         """The host of each hot key, or "" until an attempt has shown which peers share it."""
         self.queued_templates: RecentMap[int, bool] = RecentMap(512)
         """The statement templates whose trial has changed shared rows under a hot key."""
-        self.template_hosts: dict[int, tuple[str, float]] = {}
-        """The host and the expiry time of each template whose writes contend only at that other peer."""
-        self._common_participants: RecentMap[int, set[str]] = RecentMap(512)
         self._expiry_times: dict[LockKey, float] = {}
         self._conflict_counts: Counter[LockKey] = Counter()
         self._refusing_hosts: set[str] = set()
@@ -55,40 +48,6 @@ class HotKeys:
                 if host or key in self.hosts or self._conflict_counts[key] >= _CONFLICTS_PER_SECOND:
                     self.hosts[key] = host or self.hosts.get(key, "")
                     self._expiry_times[key] = self._clock.now + _HOT_SECONDS
-
-    def record_participants(self, template: int, participants: Iterable[str]) -> None:
-        common = self._common_participants.get(template)
-        if common is None:
-            self._common_participants.put(template, set(participants))
-        else:
-            common.intersection_update(participants)
-
-    def add_contended(self, transactions: list[Transaction], host: str) -> bool:
-        """Queue the one template of `transactions` at `host` and return True, if all its writes go there."""
-        templates = {None if entry.session else entry.get_template() for entry in transactions}
-        template = templates.pop() if len(templates) == 1 else None
-        if template is None or not (
-            self._roster.alliance.settings.contention_queues and transactions[0].may_queue
-        ):
-            return False
-        if host not in (self._common_participants.get(template) or (host,)) or transactions[0].hints:
-            return False
-        self._add_template(template, host)
-        return True
-
-    def _add_template(self, template: int, host: str) -> None:
-        """Origins that hear from several peers agree on the first by name."""
-        host = min(host, self.template_hosts.get(template, (host,))[0])
-        self.template_hosts[template] = host, self._clock.now + _HOT_TEMPLATE_SECONDS
-
-    def renew_templates(self, batch: list[Transaction]) -> bool:
-        """Return whether `batch` has a hot template. Each stays hot while many of its writes share turns."""
-        counts = Counter(entry.get_template() for entry in batch) if self.template_hosts else Counter[int]()
-        templates = counts.keys() & self.template_hosts.keys()
-        for template in templates:
-            if counts[template] >= MIN_RIVAL_COUNT:
-                self._add_template(template, self.template_hosts[template][0])
-        return bool(templates)
 
     def find_host(self, locks: LockSet) -> str:
         hosts = self.hosts
@@ -118,7 +77,6 @@ class HotKeys:
             return
         self._window_end = now + 1.0
         self._conflict_counts.clear()
-        self.template_hosts = {key: entry for key, entry in self.template_hosts.items() if entry[1] > now}
         for key in [key for key, expiry_time in self._expiry_times.items() if expiry_time < now]:
             del self.hosts[key], self._expiry_times[key]
         for key in [key for key, host in self.hosts.items() if host in self._refusing_hosts]:

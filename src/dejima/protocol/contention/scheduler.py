@@ -82,9 +82,7 @@ class Scheduler(BatchPolicy):
                 self._transactions.refuse_overloaded(transaction, "timeout", message)
             elif transaction in excess_writes:
                 self._start_attempt(transaction)
-            elif (self._hot_keys.hosts or self._hot_keys.template_hosts) and (
-                host := self._predict_host(transaction)
-            ):
+            elif self._hot_keys.hosts and (host := self._predict_host(transaction)):
                 self._transactions.contended.append((transaction, host))
             else:
                 transactions.append(transaction)
@@ -124,7 +122,6 @@ class Scheduler(BatchPolicy):
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
         transaction = attempt.participation.transactions[0]
-        self._hot_keys.record_participants(transaction.get_template(), attempt.votes)
         needs_own_attempt = transaction.hints or (
             transaction.session and attempt.participation.cascade.input_count
         )
@@ -149,10 +146,6 @@ class Scheduler(BatchPolicy):
         """Return the queue host if the write is known to need a hot key, to save a trial."""
         if transaction.hints or not transaction.may_queue:
             return ""
-        if not transaction.session and (
-            entry := self._hot_keys.template_hosts.get(transaction.get_template())
-        ):
-            return entry[0]
         if not self._hot_keys.queued_templates.get(transaction.get_template()):
             return ""
         return self._hot_keys.find_host(

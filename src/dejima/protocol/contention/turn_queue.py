@@ -173,10 +173,9 @@ class TurnQueue(BatchPolicy):
 
     def _start_batch(self, transactions: list[Transaction], grant: TurnGrant) -> None:
         sort_steps(transactions)
-        has_hot_template = self._hot_keys.renew_templates(transactions)
         batch = Batch(
             self._host,
-            (grant.is_contended or len(transactions) > 1) and not has_hot_template,
+            grant.is_contended or len(transactions) > 1,
             frozenset(index for index, transaction in enumerate(transactions) if transaction.is_probe),
             {
                 index: (transaction.source.ticket, transaction.source.path)

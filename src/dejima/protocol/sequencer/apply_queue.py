@@ -135,9 +135,7 @@ class ApplyQueue:
         needs_sync = yield Apply(commits, history.position + len(commits), self._clock.wall_time)
         transaction_count = 0
         for commit in commits:
-            locks = self.queue.popleft().locks
-            is_complete = connection_id is None and not (commit.chunks or commit.configuration)
-            history.add_commit(locks, commit.operations if is_complete else None)
+            history.add_commit(self.queue.popleft().locks)
             transaction_count += len(commit.step_sizes or ()) or bool(commit.operations or commit.chunks)
         self._outbox.counters["applied_transactions"] += transaction_count
         self._outbox.counters["database_commits"] += 1

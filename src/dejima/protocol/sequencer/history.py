@@ -1,10 +1,9 @@
 """The validation rule of asynchronous reads (model/validation.pml)."""
 
 from collections import deque
-from collections.abc import Iterator
-from itertools import islice, zip_longest
+from collections.abc import Iterable, Iterator
+from itertools import islice
 
-from dejima.engine.interface import Operations
 from dejima.model.changes import READ, WRITE, LockSet
 from dejima.model.spans import SPAN, ComparedLocks
 from dejima.protocol.sequencer.locks import select_missing
@@ -12,7 +11,6 @@ from dejima.protocol.sequencer.locks import select_missing
 _MAX_KEY_COUNT = 50_000
 _MAX_IDLE_KEY_COUNT = 2_000
 """Without a reader. The snapshot of the first session begins before that session counts as one."""
-_MAX_OPERATION_LIST_COUNT = 512
 
 
 class CommitHistory:
@@ -28,29 +26,18 @@ class CommitHistory:
         """By key name and by READ or WRITE, the position of the last evicted commit with such a lock."""
         self._lock_sets: deque[ComparedLocks] = deque()
         self._key_count = 0
-        self._trial_positions: list[int] = []
-        self._operations: deque[Operations | None] = deque(maxlen=_MAX_OPERATION_LIST_COUNT)
-        """Of the commits since the oldest running trial began, newest first. Their rows can be large."""
 
     def begin_trial(self) -> int:
-        """Keep the lock sets and operations of later commits until `end_trial` gets the result."""
+        """Keep the lock sets of later commits until `end_trial`, and return the position."""
         self.reader_count += 1
-        self._trial_positions.append(self.position)
         return self.position
 
-    def end_trial(self, position: int) -> None:
+    def end_trial(self) -> None:
         self.reader_count -= 1
-        self._trial_positions.remove(position)
-        needed_count = self.position - min(self._trial_positions, default=self.position)
-        while len(self._operations) > needed_count:
-            self._operations.pop()
 
-    def add_commit(self, locks: LockSet, operations: Operations | None = None) -> None:
-        """`operations` are None unless they are all that the commit did."""
+    def add_commit(self, locks: LockSet) -> None:
         self.position += 1
         self._lock_sets.appendleft(ComparedLocks(locks))
-        if self._trial_positions:
-            self._operations.appendleft(operations)
         self._key_count += len(locks) + 1
         while self._key_count > (_MAX_KEY_COUNT if self.reader_count else _MAX_IDLE_KEY_COUNT):
             evicted = self._lock_sets.pop().locks
@@ -58,11 +45,14 @@ class CommitHistory:
             position = self.position - len(self._lock_sets)
             self._evicted_positions.update(dict.fromkeys(_iterate_name_modes(evicted), position))
 
-    def is_stale(self, locks: LockSet, snapshot_position: int, protected: LockSet) -> bool:
+    def is_stale(
+        self, locks: LockSet, snapshot_position: int, protected: LockSet, ignored: Iterable[LockSet] = ()
+    ) -> bool:
         """Return whether a commit after `snapshot_position` conflicts with `locks`.
 
         A commit's read lock counts too: it is all that a new child row shares with its parent's deletion.
         The reader has held `protected` since that position. For an evicted commit, keys of one name conflict.
+        The commits whose lock sets are the objects in `ignored` do not count, unless they are evicted.
         """
         commit_count = self.position - snapshot_position
         if commit_count <= 0:
@@ -76,21 +66,9 @@ class CommitHistory:
             for name, mode in _iterate_name_modes(locks)
         ):
             return True
-        compared = ComparedLocks(locks)
-        return any(compared.has_conflict(other) for other in islice(self._lock_sets, commit_count))
-
-    def list_conflicting_operations(self, locks: LockSet, snapshot_position: int) -> Operations | None:
-        """Return the operations of the commits that make `locks` stale, or None if some are unknown."""
-        commit_count, compared = self.position - snapshot_position, ComparedLocks(locks)
-        result: Operations = []
-        if commit_count > len(self._lock_sets):
-            return None
-        for other, operations in islice(zip_longest(self._lock_sets, self._operations), max(commit_count, 0)):
-            if compared.has_conflict(other):
-                if operations is None:
-                    return None
-                result += operations
-        return result
+        compared, ignored_ids = ComparedLocks(locks), set(map(id, ignored))
+        others = islice(self._lock_sets, commit_count)
+        return any(id(other.locks) not in ignored_ids and compared.has_conflict(other) for other in others)
 
 
 def _iterate_name_modes(locks: LockSet) -> Iterator[tuple[str, int]]:

@@ -20,8 +20,6 @@ class LockOwner:
         "awaited_locks",
         "blockers",
         "held_locks",
-        "is_claiming",
-        "may_be_overtaken",
         "rank",
         "trace",
         "waiters",
@@ -33,10 +31,6 @@ class LockOwner:
         self.awaited_locks: LockSet | None = None
         self.blockers: dict[LockOwner, None] = {}
         self.waiters: list[LockOwner] = []
-        self.is_claiming = False
-        """It expects to follow the holders that block it, so its request wounds none."""
-        self.may_be_overtaken = False
-        """Its awaited locks are outdated, and block no other claim."""
         self.trace: Trace | None = None
 
 
@@ -140,7 +134,6 @@ class LockTable:
         owner: LockOwner,
         locks: LockSet,
         inherited_from: Container[LockOwner] = (),
-        may_grant: bool = True,
     ) -> bool:
         """Grant `locks` and return True, or queue `owner`. Holders in `inherited_from` do not conflict."""
         if self._exclusive_owners:
@@ -149,15 +142,15 @@ class LockTable:
             self._stop_waiting(owner)
         if held := owner.held_locks:
             locks = select_missing(locks, held)
-        blockers, owner.may_be_overtaken = owner.blockers, False
+        blockers = owner.blockers
         for holder in self._holders.find_conflicts(locks, owner):
             if holder is not owner and holder not in inherited_from:
                 blockers[holder] = None
         blocks_all_waiters = self._exclusive_owners and held.get(PEER_LOCK) == EXCLUSIVE
         for waiter in () if blocks_all_waiters else self._waiters.find_conflicts(locks, owner):
-            if waiter.rank < owner.rank and not (waiter.may_be_overtaken and owner.is_claiming):
+            if waiter.rank < owner.rank:
                 blockers[waiter] = None
-        if may_grant and not blockers:
+        if not blockers:
             self.grant(owner, locks)
             return True
         owner.awaited_locks = locks
@@ -165,7 +158,7 @@ class LockTable:
         self._waiters.add(owner, locks)
         for blocker in blockers:
             blocker.waiters.append(owner)
-            if owner.rank < blocker.rank and not owner.is_claiming:
+            if owner.rank < blocker.rank:
                 self.wounded.append(blocker)
         return False
 
@@ -217,7 +210,7 @@ class LockTable:
     def _wake_waiters(self, owner: LockOwner) -> None:
         for waiter in owner.waiters:
             del waiter.blockers[owner]
-            if waiter.is_claiming or not waiter.blockers:
+            if not waiter.blockers:
                 self.woken.append(waiter)
         owner.waiters.clear()
 

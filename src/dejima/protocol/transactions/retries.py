@@ -6,6 +6,7 @@
 | `Interrupted` | retry | retry alone | retry |
 | `Failed` | refuse | refuse the known steps, or else retry alone | the same |
 | `StepsRefused` | refuse | retry, refused steps alone | refuse what ran on committed state, probe the rest |
+| `Failed` with `NOT_TRANSFERABLE` | retry without a transfer | | |
 | `NeedsHints` | retry with hints | retry alone | retry alone |
 | `Yielded` | retry when the suspect answers | | |
 | `Diverted` | enter the contention queue | | |
@@ -37,12 +38,17 @@ from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Batch
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.refusals import NON_CONVERGENT, create_conflict_refusal, create_unreachable_refusal
+from dejima.protocol.refusals import (
+    NON_CONVERGENT,
+    NOT_TRANSFERABLE,
+    create_conflict_refusal,
+    create_unreachable_refusal,
+)
 from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
 
-_BATCH_DEPENDENT_CODES = (AMENDMENT_PENDING, "copies_differ", MISPREDICTED, NON_CONVERGENT, PUTBACK_MISMATCH)
+BATCH_DEPENDENT_CODES = (AMENDMENT_PENDING, "copies_differ", MISPREDICTED, NON_CONVERGENT, PUTBACK_MISMATCH)
 """A batch cannot carry hints, and an amendment of one step outdates the before images of later ones."""
 _MAX_SESSION_ABORT_COUNT = 3
 """An interactive transaction keeps its locks between attempts, so it gets few of them."""
@@ -82,7 +88,7 @@ class RetryTable:
 
     def refuse_step(self, transaction: Transaction, refusal: Refusal) -> None:
         """Report the refusal of a step of a batch, unless the write may succeed by itself."""
-        if refusal.code in _BATCH_DEPENDENT_CODES:
+        if refusal.code in BATCH_DEPENDENT_CODES:
             self._outbox.counters["mispredictions"] += refusal.code == MISPREDICTED
             self._transactions.schedule_unbatched(transaction)
         else:
@@ -91,7 +97,7 @@ class RetryTable:
     def refuse_committed_step(self, attempt: CoordinatorState, index: int, refusal: Refusal) -> None:
         """Like `refuse_step`, once reads here and at the refusing peer show the steps before `index`."""
         transaction = attempt.participation.transactions[index]
-        if refusal.code in _BATCH_DEPENDENT_CODES:
+        if refusal.code in BATCH_DEPENDENT_CODES:
             return self.refuse_step(transaction, refusal)
         self._delivery.wait_for_applies(
             attempt.participation.header.number,
@@ -110,6 +116,10 @@ class RetryTable:
             case Conflict() | Interrupted(), _:
                 for transaction in transactions:
                     _count_abort(transaction, reason, batch, len(transactions))
+                return transactions
+            case Failed(refusal), None if refusal.code == NOT_TRANSFERABLE:
+                self._outbox.counters["returned_writes"] += 1
+                transactions[0].may_transfer, transactions[0].max_step_count = False, 1
                 return transactions
             case Failed(refusal) | StepsRefused({0: refusal}), None:
                 self._refuse_or_repeat(transactions[0], refusal, retry_limit)

@@ -1,7 +1,7 @@
 """Open writes at their origin: waiting clients, idempotency keys and final outcomes."""
 
 from collections import deque
-from collections.abc import Callable, KeysView, Mapping
+from collections.abc import Callable, Iterable, KeysView, Mapping
 from dataclasses import InitVar, dataclass
 from functools import partial
 
@@ -10,7 +10,7 @@ import msgspec
 from dejima.engine.interface import Commit
 from dejima.model.transactions import Outcome, Refusal, Status
 from dejima.protocol.clock import Clock
-from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.identifiers import AttemptId, format_attempt_id
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import DelegateReply
 from dejima.protocol.outbox import Outbox
@@ -145,13 +145,19 @@ class TransactionTable:
                 self._keeper.renew_results(attempt_id, [transaction])
             self._report_commit(transaction)
 
+    def acknowledge_steps(self, attempt_id: AttemptId, steps: Iterable[int]) -> None:
+        step_ids = {f"{format_attempt_id(attempt_id)}.{index}" for index in steps}
+        for transaction in self.unacknowledged.get(attempt_id, []).copy():
+            if transaction.outcome is not None and transaction.outcome.transaction_id in step_ids:
+                self.acknowledge_transaction(attempt_id, transaction)
+
     def _report_commit(self, transaction: Transaction) -> None:
         if transaction.outcome is not None and transaction.outcome.timeline:
             transaction.outcome.timeline += (self._clock.now,)
             # A contention queue has its own limit, and a slow member is not overload.
             if transaction.needs_slow_link:
                 self._admission.record_slow_link()
-            elif transaction.is_probe is None and not transaction.ticket:
+            elif transaction.is_probe is None and not (transaction.ticket or transaction.transferred_result):
                 self._admission.record_commit(self._clock.now - transaction.arrival_time)
             else:
                 self._admission.record_queued_commit()

@@ -4,6 +4,7 @@ import re
 from dataclasses import dataclass, field
 from functools import lru_cache
 
+from dejima.engine.interface import Accepted
 from dejima.model.changes import LockSet, RowUpdate
 from dejima.model.transactions import Outcome, Statement
 from dejima.protocol.identifiers import AttemptId
@@ -64,6 +65,11 @@ class Transaction:
     may_queue: bool = True
     is_probe: bool | None = None
     """Whether its next turn only evaluates it. None until it has been in a turn."""
+
+    # Transfers to the owner of a contended range.
+    may_transfer: bool = True
+    transferred_result: Accepted | None = None
+    """The result of its own attempt's trial, which the owner's batches replay."""
 
     # Delegation.
     may_delegate: bool = True

@@ -90,18 +90,14 @@ class RowOrder:
         assert identity is not None
         return [self.table.image_indexes[name] for name in identity.columns]
 
-    def may_have_rank(self, image: Image, low: int, high: int) -> bool:
-        rank = compute_rank(image[self.table.image_indexes[self.column]])
-        return rank is None or low <= rank <= high
-
     def _encode_value(self, image: Image, name: str) -> Any:
         value, domain = image[self.table.image_indexes[name]], self.table.domains.get(name)
         return value if value is None or domain is None else domain.encode_stored(value)
 
     def add_claim_locks(
         self, range_values: LockKey, claimed: Sequence[Image], locks: LockSet, *, is_descending: bool
-    ) -> tuple[int, int]:
-        """Lock the ranks up to the rows `claimed`, and return the lowest and the highest of them.
+    ) -> None:
+        """Lock the ranks up to the rows `claimed`.
 
         The whole range is locked too, for the comparisons of lock sets that ignore spans. Once the trial is
         complete, `LockEscalator.add_intention_locks` leaves only the span.
@@ -113,7 +109,6 @@ class RowOrder:
         key = (self.name, *range_values)
         locks[key] = locks.get(key, 0) | READ
         locks[create_range_span(self.name, low, high, range_values)] = READ
-        return low, high
 
 
 def list_filters(

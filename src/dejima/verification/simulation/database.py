@@ -82,7 +82,7 @@ class ObservedDatabase:
         self.unsynced_images: list[bytes] = []
         """The states to which a power loss may revert. Empty before `track_unsynced_commits`."""
         self._name = name
-        self._state_query = state_query
+        self.state_query = state_query
         self._scheduler = scheduler
         self._reach_crash_point = reach_crash_point
 
@@ -109,7 +109,7 @@ class ObservedDatabase:
             self.track_unsynced_commits()
 
     def select_state(self) -> list[tuple[Any, ...]]:
-        return self.storage.select_rows(self._state_query)
+        return self.storage.select_rows(self.state_query)
 
     def run_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         """End each transaction at once, because the checkers read through the same connection."""

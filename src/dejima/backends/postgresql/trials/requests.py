@@ -19,7 +19,7 @@ from dejima.backends.postgresql.trials.pool import RunnerPool, current_check
 from dejima.backends.postgresql.trials.scheduling import StepScheduler
 from dejima.backends.postgresql.trials.transaction import TableCheck
 from dejima.engine.claims import runner as claims
-from dejima.engine.claims.detection import iterate_claim_runners
+from dejima.engine.claims.detection import has_skipping_claim
 from dejima.engine.interface import Refused, Step, Trial, TrialRequest
 from dejima.engine.jobs import PARTITIONS_CHANGED
 from dejima.engine.refusals import StepError
@@ -133,10 +133,10 @@ class RequestRunner:
         return plan is not None and not plan.view.reject_checks
 
     def has_claim(self, steps: Sequence[Step]) -> bool:
-        """Return whether `steps` probably claim rows."""
+        """Return whether `steps` probably claim rows with SKIP LOCKED."""
         return bool(self._executor.claims.key_names) and (
             any("locked" in each.sql.lower() for step in steps for each in step.statements)
-            or any(iterate_claim_runners(steps, self._runner.views, self._executor))
+            or has_skipping_claim(steps, self._runner.views, self._executor)
         )
 
     def build_refused_trial(self, request: TrialRequest, error: StepError, locks: LockSet) -> Trial:
@@ -196,10 +196,9 @@ class RequestRunner:
             self._backend.begin_trial(request.base)
             if request.steps[0].is_partial:
                 self._backend.get_runner().extend_timeout()
-            with self._executor.claims.isolate_request(request):
-                if not (plans and any(plans)):
-                    return Trial(self._scheduler.run_steps(request.steps, ends_trial=True), locks)
-                return Trial(self.copies.run_mixed_steps(request.steps, plans, request.base, is_hot), locks)
+            if not (plans and any(plans)):
+                return Trial(self._scheduler.run_steps(request.steps, ends_trial=True), locks)
+            return Trial(self.copies.run_mixed_steps(request.steps, plans, request.base, is_hot), locks)
         except StepError as error:
             return self.build_refused_trial(request, error, locks)
         finally:

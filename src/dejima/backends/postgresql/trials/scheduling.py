@@ -91,7 +91,7 @@ class StepScheduler:
                     len(results) < len(sequence.tasks)
                     or number in conflicting
                     or (start and results[0].refusal)
-                    or self._has_range_conflict(request, sequence, locks, finished.values())
+                    or self._has_range_conflict(sequence, locks, finished.values())
                 ):
                     self._remaining_estimate_count = _ESTIMATE_CALL_COUNT
                 else:
@@ -101,9 +101,9 @@ class StepScheduler:
         return trials
 
     def _has_range_conflict(
-        self, request: TrialRequest, own: TaskSequence, locks: LockSet, sequences: Collection[TaskSequence]
+        self, own: TaskSequence, locks: LockSet, sequences: Collection[TaskSequence]
     ) -> bool:
-        """Return whether an ordered claim of `own` may have seen a change that it has not assumed."""
+        """Return whether an ordered claim of `own` may have seen a change of another trial."""
         if not (names := self._order_names):
             return False
         ranges = {
@@ -111,8 +111,6 @@ class StepScheduler:
         }
         if not ranges:
             return False
-        running_claims = self._executor.claims.running_claims if request.may_assume else ()
-        assumable = {(each.order_key[0], id(each.old_image)) for each in running_claims}
         writers = (
             task
             for each in sequences
@@ -123,7 +121,7 @@ class StepScheduler:
         written: LockSet = {}
         for table, *images in (each for task in writers for each in task.operations + task.undone_operations):
             for order, image in product(self._executor.planner.orders.get(table, ()), images):
-                if image and (order.name, id(image)) not in assumable:
+                if image:
                     order.add_row_locks(image, written)
         return have_conflict({key: mode & READ for key, mode in locks.items()}, written)
 

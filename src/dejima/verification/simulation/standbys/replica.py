@@ -26,7 +26,6 @@ from dejima.verification.simulation.database import ReusableDatabase
 from dejima.verification.simulation.log import SimulatedLog
 from dejima.verification.simulation.process import Environment, PeerProcess
 from dejima.verification.simulation.scheduler import ViolationError
-from dejima.verification.simulation.schema import STATE_QUERY
 from dejima.verification.simulation.standbys.connections import SimulatedClient, SimulatedPrimary
 from dejima.verification.simulation.standbys.event_loop import ProcessLoop
 from dejima.verification.simulation.standbys.log import FrameLog
@@ -47,7 +46,7 @@ class ReplicaProcess(PeerProcess):
     def __init__(
         self, replica_set: "ReplicaSet", index: int, environment: Environment, storage: ReusableDatabase
     ) -> None:
-        super().__init__(replica_set.name, environment, storage, STATE_QUERY)
+        super().__init__(replica_set.name, environment, storage, replica_set.state_query)
         self.replica_set = replica_set
         self.index = index
         self.route_name = f"{self.name}/{index}"

@@ -23,6 +23,7 @@ class ReplicaSet:
         self.name = name
         self.min_log_copies = min_log_copies
         self.random = cluster.random
+        self.state_query = cluster.peers[name].database.state_query
         self.served_position = 0
         """The highest that a ready primary has had."""
         self.max_link_delay = 0.002

@@ -1,0 +1,234 @@
+"""Orders the trials of the ordered claims of each range, and detects the ranges that are contended.
+
+A claim runs on the operations of the unapplied claims before it, so one range has one running trial. Claims
+of different ranges never wait for each other here. Any other key for which many writes of different
+shared rows wait, such as a table or a private counter, counts as a range too (journal/range-batches.md).
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from dejima.engine.interface import Step
+from dejima.engine.jobs import LockEstimator
+from dejima.model.changes import EXCLUSIVE, WRITE, LockKey, LockSet
+from dejima.model.spans import HAS_SPANS, SPAN
+from dejima.model.transactions import Refusal, Status
+from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
+from dejima.protocol.attempts.pipeline import MAX_PREDECESSOR_COUNT
+from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.clock import Clock
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import VoteType
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.sequencer.locks import LockTable
+from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
+
+_MIN_CONTENDED_COUNT = 2
+"""With this many undecided claims, each further one would wait for another round of the witnesses."""
+_MIN_RIVAL_COUNT = 3
+"""Fewer attempts that need one key, other than that of an ordered claim, only pipeline."""
+_MAX_WRITER_COUNT = MAX_PREDECESSOR_COUNT * 3 // 4
+_MAX_UNDECIDED_COUNT = 4
+"""Of a range with a queue. Each attempt in the chain delays the next batch by a round of the witnesses."""
+_MAX_TRIAL_QUEUE_LENGTH = 96
+STALL_TICKS = 5
+"""A range whose writers do not change for this long may be in a deadlock, which only lock waits resolve."""
+
+
+@dataclass(slots=True, eq=False)
+class ClaimedRange:
+    key: LockKey
+    progress_tick: int
+    """When `writers` last changed."""
+    trial_queue: list[ParticipantState] = field(default_factory=list)
+    """The attempts whose first trial is due or running."""
+    running: ParticipantState | None = None
+    writers: list[ParticipantState] = field(default_factory=list)
+    """The attempts that have changed the range in a claim's trial, in execution order, until their apply."""
+    is_empty: bool = False
+    """The last claim changed nothing, so the next ones probably need only read locks."""
+    is_ranked: bool = False
+    """See `TrialRequest.ranked_range`."""
+    has_queue: bool = False
+    """A `RangeQueue` has writes for this range."""
+
+
+def _find_spanned_range(locks: LockSet) -> LockKey | None:
+    """Return the key of a range from which an ordered claim with `locks` has taken rows."""
+    for key in locks if HAS_SPANS in locks else ():
+        if key[0] == SPAN and key != HAS_SPANS and locks.get(range_key := (key[1], *key[5:]), 0) & WRITE:
+            return range_key
+    return None
+
+
+def _find_contended_key(
+    participation: ParticipantState, rivals: list[ParticipantState], locks: LockSet
+) -> LockKey | None:
+    """Return a key that `rivals` all read and write. Writes of one shared row take turns instead."""
+    row_keys, rivals = participation.cascade.list_row_keys(), rivals[:_MIN_RIVAL_COUNT]
+    if not all(row_keys.isdisjoint(rival.cascade.list_row_keys()) for rival in rivals):
+        return None
+    lock_sets = [locks, *((rival.awaited_locks or {}) | rival.held_locks for rival in rivals)]
+    return next((key for key in locks if all(each.get(key) == EXCLUSIVE for each in lock_sets)), None)
+
+
+def _needs_trial(participation: ParticipantState) -> bool:
+    """One that waits for locks holds up no other claim, because that wait would escape wound-wait."""
+    return participation.phase is Phase.EVALUATING and not (
+        participation.awaited_locks or participation.is_queued
+    )
+
+
+@dataclass(eq=False)
+class ClaimedRanges:
+    """Soft state: it selects predecessors and queues, and the locks alone keep the claims serializable."""
+
+    _roster: Roster
+    _clock: Clock
+    _outbox: Outbox
+    _estimator: LockEstimator
+    _locks: LockTable
+    _runner: TrialRunner
+    _attempts: AttemptTable
+
+    def __post_init__(self) -> None:
+        self.ranges: dict[LockKey, ClaimedRange] = {}
+        self.active: dict[ClaimedRange, None] = {}
+        """The ranges with a `trial_queue`."""
+        self.queue_write: Callable[[ClaimedRange, ParticipantState, bool], None]
+        """Passes an attempt to the `RangeQueue` of a range, and tells whether it is a claim."""
+        self._clock.add_timer(self._remove_idle_ranges, lambda: self.ranges)
+
+    def route_claim(self, participation: ParticipantState, steps: Iterable[Step | None]) -> bool:
+        """Return whether the first trial of `participation`, with `steps`, needs `wait_for_range`."""
+        key = participation.range_key or self._estimator.find_claimed_range(filter(None, steps))
+        if key is None:
+            return False
+        claimed = self._get_range(key)
+        is_own_batch, participation.range_key = participation.range_key is not None, key
+        if not is_own_batch:
+            if claimed.is_empty:
+                return False
+            if self._is_contended(claimed) and self._transfer_write(claimed, participation, is_claim=True):
+                return True
+            if sum(map(_needs_trial, claimed.trial_queue)) >= _MAX_TRIAL_QUEUE_LENGTH:
+                message = "too many writes wait for the same rows"
+                refusal = Refusal(Status.OVERLOADED, "queue_full", message, self._roster.name)
+                self._attempts.fail_attempt(participation, Failure(refusal))
+                return True
+        claimed.trial_queue.append(participation)
+        self.active[claimed] = None
+        self._start_next_trial(claimed)
+        return claimed.running is not participation or bool(claimed.writers)
+
+    def route_conflict(self, participation: ParticipantState, locks: LockSet) -> None:
+        """Pass an attempt that awaits `locks` to the queue of the range in which it conflicts, if any."""
+        if participation.transferable_delta is None or participation.held_locks:
+            return
+        rivals = [each for each in participation.blockers if isinstance(each, ParticipantState)]
+        for rival in rivals:
+            key = rival.range_key
+            claimed = self.ranges.get(key) if key and locks.get(key, 0) & WRITE else None
+            if claimed and self._is_contended(claimed):
+                is_claim = locks[claimed.key] == EXCLUSIVE or claimed.key == _find_spanned_range(locks)
+                self._transfer_write(claimed, participation, is_claim)
+                return
+        if len(rivals) >= _MIN_RIVAL_COUNT and (key := _find_contended_key(participation, rivals, locks)):
+            self._transfer_write(self._get_range(key), participation, is_claim=True)
+
+    def wait_for_range(self, participation: ParticipantState) -> Evaluation[None]:
+        """Wait for the trials of the earlier claims. A queued or failed attempt never continues."""
+        claimed = self.ranges.get(participation.range_key or ())
+        while claimed is None or claimed.running is not participation:
+            participation.has_waited = True
+            self._outbox.counters["claim_waits"] += 1
+            yield Wait.RESUME
+
+    def record_trial(self, participation: ParticipantState) -> None:
+        """`participation` has a valid trial, and holds its locks."""
+        spanned_key = _find_spanned_range(participation.held_locks)
+        if (key := participation.range_key or spanned_key) is None:
+            return
+        claimed, participation.range_key = self._get_range(key), key
+        claimed.is_empty = not participation.held_locks.get(key, 0) & WRITE
+        claimed.is_ranked |= key == spanned_key
+        claimed.progress_tick = self._clock.tick
+        if not claimed.is_empty and participation not in claimed.writers:
+            claimed.writers.append(participation)
+
+    def list_writers(self, participation: ParticipantState) -> list[ParticipantState]:
+        """Return the attempts on whose operations the first trial of `participation` should run."""
+        claimed = self.ranges.get(participation.range_key or ())
+        if claimed is None or claimed.running is not participation or participation.held_locks:
+            return []
+        return self._prune_writers(claimed)
+
+    def get_ranked_range(self, participation: ParticipantState) -> LockKey | None:
+        claimed = self.ranges.get(participation.range_key or ())
+        return claimed.key if claimed and claimed.is_ranked else None
+
+    def may_start_trial(self, claimed: ClaimedRange) -> bool:
+        """Return whether a new claim can follow all writers of `claimed`, or must wait for their locks."""
+        writers = self._prune_writers(claimed)
+        if not writers or self._clock.tick - claimed.progress_tick > STALL_TICKS + self._clock.slack_ticks:
+            return True
+        return (
+            self._roster.alliance.settings.pipelining
+            and len(writers) < _MAX_WRITER_COUNT
+            and not (
+                claimed.has_queue and sum(not each.is_decided for each in writers) > _MAX_UNDECIDED_COUNT
+            )
+            and all(each.execution and each.execution.vote_type is VoteType.YES for each in writers)
+        )
+
+    def start_trials(self) -> None:
+        for claimed in list(self.active):
+            self._start_next_trial(claimed)
+
+    def _start_next_trial(self, claimed: ClaimedRange) -> None:
+        """A batch alternates with the other claims, of which the oldest goes first, as at every owner."""
+        if claimed.running is not None and _needs_trial(claimed.running):
+            return
+        queue = claimed.trial_queue = list(filter(_needs_trial, claimed.trial_queue))
+        claimed.running = None
+        if not queue:
+            del self.active[claimed]
+        elif self.may_start_trial(claimed):
+            claimed.running = min(queue, key=lambda each: (not each.cascade.transferred_changes, each.rank))
+            self._runner.resume_evaluation(claimed.running)
+
+    def _transfer_write(self, claimed: ClaimedRange, participation: ParticipantState, is_claim: bool) -> bool:
+        """Return whether `participation` has entered the queue, or has failed so that its writes can."""
+        cascade = participation.cascade
+        has_one_input = cascade.input_count == 1 and not (cascade.pending_deltas or cascade.is_packed)
+        if participation.transferable_delta is None or not has_one_input:
+            return False
+        if participation.awaited_locks is not None:
+            self._locks.cancel_wait(participation)
+        participation.is_queued = True
+        if participation.header.batch is None:
+            self.queue_write(claimed, participation, is_claim)
+        else:
+            self._attempts.fail_attempt(participation, Failure())  # Its origin retries each write alone.
+        return True
+
+    def _is_contended(self, claimed: ClaimedRange) -> bool:
+        undecided_count = sum(not each.is_decided for each in claimed.writers) + len(claimed.trial_queue)
+        return claimed.has_queue or undecided_count >= _MIN_CONTENDED_COUNT
+
+    def _get_range(self, key: LockKey) -> ClaimedRange:
+        if key not in self.ranges:
+            self.ranges[key] = ClaimedRange(key, self._clock.tick)
+        return self.ranges[key]
+
+    def _prune_writers(self, claimed: ClaimedRange) -> list[ParticipantState]:
+        if not all(each.held_locks for each in claimed.writers):
+            claimed.writers = [each for each in claimed.writers if each.held_locks]
+            claimed.progress_tick = self._clock.tick
+        return claimed.writers
+
+    def _remove_idle_ranges(self) -> None:
+        for key, claimed in list(self.ranges.items()):
+            is_used = self._prune_writers(claimed) or claimed.trial_queue or claimed.has_queue
+            if not is_used and self._clock.tick - claimed.progress_tick > STALL_TICKS:
+                del self.ranges[key]

@@ -1,0 +1,340 @@
+"""The owner of a contended range runs the claims of all origins in its own batches.
+
+Apps a, b and c book rides at d. Fleet f owns the odd vehicles, and fleet g the even ones.
+"""
+
+from collections import Counter
+from unittest.mock import patch
+
+import pytest
+
+from dejima.config.model import Group, RejectRule, Share
+from dejima.engine.jobs import RunTrials
+from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Accept
+from dejima.protocol.messages import Confirm, Decision, Delta, Finished, Vote
+from dejima.verification.simulation.network import Conditions
+from tests.protocol import scenarios
+from tests.protocol.batch_runs import run_batch_seed
+from tests.protocol.scenarios import SqlAction, create_rule_scenario
+
+APPS = "abc"
+RIDES = "CREATE TABLE ride (id INTEGER PRIMARY KEY, zone INTEGER, value INTEGER);"
+VEHICLES = """CREATE TABLE vehicle (id INTEGER PRIMARY KEY, zone INTEGER, since INTEGER, value INTEGER);
+CREATE INDEX vehicle_zone ON vehicle (zone, since);
+CREATE INDEX vehicle_ride ON vehicle (value);
+INSERT INTO vehicle WITH RECURSIVE s(n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM s LIMIT 200)
+SELECT n, n / 100, n, NULL FROM s WHERE {}"""
+"""`value` is the vehicle's ride."""
+BOOK = """INSERT INTO ride VALUES (new.id, new.zone, new.value);
+UPDATE vehicle SET value = new.id
+WHERE id = (SELECT id FROM vehicle WHERE zone = new.zone AND value IS NULL ORDER BY since LIMIT 1)"""
+CANCEL = "DELETE FROM ride WHERE id = old.id; UPDATE vehicle SET value = NULL WHERE value = old.id"
+NO_VEHICLE = RejectRule("old.id IS NULL AND NOT EXISTS (SELECT 1 FROM vehicle WHERE value = new.id)", "none")
+FIRST_QUEUED_RIDE = 2
+"""Two claims keep their own attempts. The next one finds the range contended."""
+
+
+def create_scenario(fleet_rejection="0", app_schema="", book_sql=BOOK, **share_options):
+    view = "SELECT id, zone, value FROM"
+    peers, shares = {}, []
+    for index, app in enumerate(APPS):
+        rides = f"{view} ride WHERE id % 3 = {index}"
+        peers[app] = (RIDES + app_schema, Share(app, "entry", rides))
+        shares.append(
+            Share(app, "entry", rides, book_sql, on_delete=CANCEL, reject=(NO_VEHICLE,), **share_options)
+        )
+    for index, fleet in enumerate("gf"):
+        vehicles, condition = f"{view} vehicle WHERE id % 2 = {index}", f"n % 2 = {index}"
+        rule = RejectRule(fleet_rejection, "banned")
+        peers[fleet] = (VEHICLES.format(condition), Share(fleet, "entry", vehicles, reject=(rule,)))
+        shares.append(Share(fleet, "entry", vehicles))
+    scenario = create_rule_scenario(
+        None, ("id", "zone", "value"), {"write_trace": None}, d=(RIDES + VEHICLES.format(1), *shares), **peers
+    )
+    scenario.cluster.network.conditions = Conditions(0.0025, 0.0025, is_ordered=True)
+    return scenario
+
+
+def create_booking(ride_id, zone=0):
+    return SqlAction("INSERT INTO ride VALUES (:id, :zone, 0)", {"id": ride_id, "zone": zone})
+
+
+def book_rides(scenario, ride_ids, zone=0, **options):
+    bookings = []
+    for ride_id in ride_ids:
+        bookings.append(
+            scenario.submit_transaction(APPS[ride_id % 3], create_booking(ride_id, zone), **options)
+        )
+        scenario.run_for(0.0005)
+    return bookings
+
+
+def get_assignments(scenario):
+    """Return the ride of each taken vehicle, in the order of the claims."""
+    return dict(scenario.select_rows("d", "SELECT id, value FROM vehicle WHERE value NOT NULL ORDER BY id"))
+
+
+def check_assignments(scenario, bookings):
+    """Require that exactly the committed bookings have the first vehicles of zone 0."""
+    scenario.heal_and_check()
+    rides = [each.actions[0].parameters["id"] for each in bookings if each.status is Status.COMMITTED]
+    assignments = get_assignments(scenario)
+    assert list(assignments) == list(range(len(rides)))
+    assert sorted(assignments.values()) == sorted(rides)
+
+
+def list_batch_deltas(scenario, receiver):
+    return [
+        each for each in scenario.list_messages(Delta, receiver=receiver) if each.header.coordinator == "d"
+    ]
+
+
+def test_burst_of_claims_needs_few_attempts_and_no_second_trial():
+    scenario = create_scenario()
+    bookings = book_rides(scenario, range(90))
+
+    assert list(map(scenario.wait_for_status, bookings)) == [Status.COMMITTED] * 90
+    assert scenario.get_counter("committed_attempts") <= 10
+    assert scenario.get_counter("lock_waits") == scenario.get_counter("stale_trials") == 0
+    check_assignments(scenario, bookings)
+
+
+def test_member_learns_only_its_own_steps_of_a_batch():
+    scenario = create_scenario("new.value % 7 = 3")
+    bookings = book_rides(scenario, range(60))
+    list(map(scenario.wait_for_status, bookings))
+
+    for receiver in "abcfg":
+        deltas = list_batch_deltas(scenario, receiver)
+        assert any(delta.header.batch.probes for delta in deltas)
+        for delta in deltas:
+            batch = delta.header.batch
+            assert batch.probes <= batch.tickets.keys() == delta.steps.keys()
+            assert receiver not in APPS or {path for _, path in batch.tickets.values()} == {(receiver,)}
+            assert min(delta.steps) > len(bookings)  # No index counts the steps before it.
+
+
+def test_rejected_claim_leaves_the_vehicles_of_the_others_unchanged():
+    scenario = create_scenario("new.value = 8")
+    bookings = book_rides(scenario, range(14))
+    statuses = list(map(scenario.wait_for_status, bookings))
+
+    assert statuses == [Status.REJECTED if ride == 8 else Status.COMMITTED for ride in range(14)]
+    assert bookings[8].replies[-1].outcome.error.message == "banned"
+    assert scenario.get_counter("refused_range_batches") == 1
+    assignments = get_assignments(scenario)
+    assert [vehicle for vehicle, ride in assignments.items() if ride != vehicle] == [8]
+    check_assignments(scenario, bookings)
+
+
+def test_claim_is_not_rejected_for_the_vehicle_of_an_aborted_batch():
+    """Ride 5 would get vehicle 5 only after ride 4, which no fleet accepts."""
+    scenario = create_scenario("new.value = 4 OR (new.value = 5 AND new.id = 5)")
+    bookings = book_rides(scenario, range(6))
+    statuses = list(map(scenario.wait_for_status, bookings))
+
+    assert statuses == [Status.REJECTED if ride == 4 else Status.COMMITTED for ride in range(6)]
+    check_assignments(scenario, bookings)
+
+
+def test_vehicle_that_is_refused_for_every_claim_aborts_few_batches():
+    scenario = create_scenario(f"new.id = {FIRST_QUEUED_RIDE}")
+    bookings = book_rides(scenario, range(60))
+
+    assert Counter(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED: 2, Status.REJECTED: 58}
+    assert scenario.get_counter("refused_range_batches") <= 12
+
+
+def test_cancellation_joins_a_batch_whose_claim_takes_its_vehicle():
+    scenario = create_scenario()
+    assert scenario.wait_for_status(*book_rides(scenario, [0])) is Status.COMMITTED
+    bookings = book_rides(scenario, range(1, 10))
+    cancellation = scenario.submit_transaction("a", SqlAction("DELETE FROM ride WHERE id = 0"))
+    bookings += book_rides(scenario, range(10, 20))
+
+    assert scenario.wait_for_status(cancellation) is Status.COMMITTED
+    assert cancellation.replies[-1].outcome.transaction_id.startswith("d")
+    check_assignments(scenario, bookings)
+
+
+def test_interactive_transaction_keeps_its_locks_across_an_aborted_batch():
+    scenario = create_scenario(
+        "new.value = 4", "CREATE TABLE total (n INTEGER); INSERT INTO total VALUES (0)"
+    )
+    bookings = book_rides(scenario, range(5))
+    session = scenario.clients.create_transaction(
+        "c", [create_booking(5), SqlAction("UPDATE total SET n = n + 1")]
+    )
+    scenario.clients.start_session(session, None, 0.0)
+    scenario.wait_until(lambda: scenario.get_counter("refused_range_batches"))
+    local_write = scenario.submit_transaction("c", SqlAction("UPDATE total SET n = n * 10"))
+    scenario.wait_until(lambda: session.replies and local_write.replies)
+
+    assert session.replies[-1].outcome.transaction_id.startswith("d")
+    assert scenario.select_rows("c", "SELECT n FROM total") == [(10,)]
+    check_assignments(scenario, [*bookings, session])
+
+
+def test_write_is_not_replayed_after_a_step_that_changed_what_it_read():
+    """Each booking at a stores a count that the putback of an earlier step of its batch may raise."""
+    view, rides = "SELECT id, zone, value FROM ride", "SELECT id, zone, value FROM ride WHERE id % 3 = {}"
+    counter = "CREATE TABLE total (n INTEGER); INSERT INTO total VALUES (0);"
+    count_ride = "INSERT INTO ride VALUES (new.id, new.zone, new.value); UPDATE total SET n = n + 1"
+    scenario = create_rule_scenario(
+        None,
+        ("id", "zone", "value"),
+        a=(RIDES + counter, Share("a", "entry", view, count_ride)),
+        b=(RIDES, Share("b", "entry", rides.format(1))),
+        d=(
+            RIDES + VEHICLES.format(1),
+            Share("a", "entry", view, BOOK),
+            Share("b", "entry", rides.format(1), BOOK),
+        ),
+    )
+    scenario.cluster.network.conditions = Conditions(0.0025, 0.0025, is_ordered=True)
+    bookings = book_rides(scenario, range(1, 18, 3))
+    sql = "INSERT INTO ride SELECT 99, 0, n FROM total"
+    bookings += [scenario.submit_transaction("a", SqlAction(sql)), *book_rides(scenario, range(19, 30, 3))]
+
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+    assert scenario.get_counter("returned_writes") == 1
+    earlier_count = list(get_assignments(scenario).values()).index(99)
+    assert scenario.select_rows("d", "SELECT value FROM ride WHERE id = 99") == [(earlier_count,)]
+
+
+def test_write_is_acknowledged_without_the_members_of_other_steps():
+    scenario = create_scenario()
+    scenario.hold_messages(Confirm, sender="f")
+    scenario.hold_messages(Confirm, sender="c")
+    bookings = book_rides(scenario, range(30))
+    scenario.run_for(0.25)
+
+    assignments = get_assignments(scenario)
+    expected = {ride for vehicle, ride in assignments.items() if vehicle % 2 == 0 and ride % 3 != 2}
+    assert len(assignments) == 30
+    assert {ride for ride, each in enumerate(bookings) if each.status is Status.COMMITTED} == expected
+    check_assignments(scenario, bookings)
+
+
+def test_paused_origin_delays_other_origins_less_than_the_unreachable_timeout():
+    scenario = create_scenario()
+    start_time, bookings = scenario.cluster.scheduler.now, book_rides(scenario, range(9))
+    scenario.nodes["c"].pause()
+    others = [each for each in bookings if each.origin != "c"]
+
+    assert set(map(scenario.wait_for_status, others)) == {Status.COMMITTED}
+    timeout_ms = scenario.cluster.alliance.settings.unreachable_timeout_ms
+    assert scenario.cluster.scheduler.now - start_time < timeout_ms / 1000
+    scenario.nodes["c"].resume()
+    scenario.wait_until_idle()
+    check_assignments(scenario, bookings)
+
+
+@pytest.mark.parametrize("restarted", ["c", "d"])
+@pytest.mark.parametrize(
+    ("message_type", "sender"), [(Delta, "d"), (Vote, "c"), (Accept, "d"), (Decision, "d"), (Finished, "d")]
+)
+def test_repeated_key_commits_once_after_a_restart(restarted, message_type, sender):
+    scenario = create_scenario()
+    bookings = book_rides(scenario, range(9))
+    scenario.wait_until(lambda: scenario.get_counter("range_batches"))
+    scenario.packets.clear()
+    receiver = {"c": "d", "d": None if message_type is Accept else "c"}[sender]
+    held = scenario.hold_messages(message_type, sender=sender, receiver=receiver)
+    scenario.wait_until(lambda: held.packets)
+    scenario.restart_node(restarted)
+    for booking in bookings:
+        scenario.clients.submit_transaction(booking)
+    scenario.run_for(0.05)
+    scenario.release_messages(held)
+    scenario.wait_until_idle()
+
+    assert set(map(scenario.repeat_transaction, bookings)) == {Status.COMMITTED}
+    check_assignments(scenario, bookings)
+
+
+@pytest.mark.parametrize(
+    ("message_type", "expected_status"), [(Delta, Status.OVERLOADED), (Decision, Status.PENDING)]
+)
+def test_timeout_refuses_a_write_only_until_a_batch_has_its_ticket(message_type, expected_status):
+    scenario = create_scenario()
+    bookings = book_rides(scenario, range(FIRST_QUEUED_RIDE))
+    held = scenario.hold_messages(message_type, sender="d", receiver="c")
+    [late] = book_rides(scenario, [FIRST_QUEUED_RIDE], timeout_seconds=0.1)
+
+    assert scenario.wait_for_status(late) is expected_status
+    assert held.packets
+    check_assignments(scenario, [*bookings, late])
+    assert (late.status is Status.COMMITTED) == (expected_status is Status.PENDING)
+
+
+def test_empty_range_has_no_queue():
+    scenario = create_scenario()
+    assert scenario.wait_for_status(*book_rides(scenario, [0], zone=5)) is Status.REJECTED
+    bookings = book_rides(scenario, range(1, 40), zone=5)
+
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.REJECTED}
+    assert [scenario.get_counter(name) for name in ("claim_waits", "lock_waits", "turns")] == [0, 0, 0]
+
+
+def test_claims_beyond_the_last_vehicle_are_rejected():
+    scenario = create_scenario()
+    bookings = book_rides(scenario, range(130))
+
+    assert Counter(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED: 100, Status.REJECTED: 30}
+    check_assignments(scenario, bookings)
+
+
+def test_slow_trial_of_one_range_does_not_stop_another_range():
+    scenario = create_scenario()
+    deliveries = scenario.hold_results("d", RunTrials, 1)
+    bookings = book_rides(scenario, range(30))
+    [other] = book_rides(scenario, [30], zone=1)
+
+    assert scenario.wait_for_status(other) is Status.COMMITTED
+    assert get_assignments(scenario) == {100: 30}
+    deliveries[0]()
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+
+
+def test_claim_may_amend_its_request():
+    assign = ";UPDATE ride SET value = 1 + (SELECT id FROM vehicle WHERE value = new.id) WHERE id = new.id"
+    scenario = create_scenario(book_sql=BOOK + assign, amends=("value",))
+    bookings = book_rides(scenario, range(3))
+    scenario.wait_until_idle()  # Each app now knows that d amends, and grants it a round in advance.
+    returned_count = scenario.get_counter("returned_writes")
+    bookings += book_rides(scenario, range(3, 33))
+
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+    assert scenario.get_counter("committed_attempts") <= 12
+    assert scenario.get_counter("returned_writes") == returned_count
+    check_assignments(scenario, bookings)
+    rides = [row for app in APPS for row in scenario.select_rows(app, "SELECT value - 1, id FROM ride")]
+    assert dict(rides) == get_assignments(scenario)
+
+
+@pytest.mark.parametrize(("writers", "expected_status"), [("a", Status.COMMITTED), ("d", Status.REJECTED)])
+def test_batch_enforces_the_writers_of_a_table(writers, expected_status):
+    def restrict_group(members, tables):
+        return Group(members, tables, {"entry": (writers,)} if "a" in members else {})
+
+    with patch.object(scenarios, "Group", restrict_group):
+        scenario = create_scenario()
+    bookings = book_rides(scenario, range(30))
+
+    assert [scenario.wait_for_status(each) for each in bookings] == [
+        expected_status,
+        *[Status.COMMITTED] * 2,
+    ] * 10
+    assert scenario.get_counter("returned_writes") == 0
+    assert scenario.get_counter("transferred_writes") >= 18
+    check_assignments(scenario, bookings)
+
+
+@pytest.mark.parametrize("first_seed", range(0, 12, 4))
+def test_random_batches_under_faults_equal_serial_execution(first_seed):
+    counts = sum(map(run_batch_seed, range(first_seed, first_seed + 4)), Counter())
+
+    assert counts["range_batches"] > 0
+    assert counts["faults_during_batches"] > 0
