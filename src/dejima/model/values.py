@@ -26,6 +26,9 @@ MAX_DECIMAL_EXPONENT = 1000
 _TEXT_CACHE_SIZE = 1024
 MAX_CACHED_TEXT_LENGTH = 1024
 _DECIMAL_PATTERN = re.compile(r"[+-]?(\d+(\.\d*)?|\.\d+)([eE][+-]?\d+)?", re.ASCII)
+_CANONICAL_TIMESTAMP_PATTERN = re.compile(
+    r"\d{4}-\d\d-\d\dT(?!24)\d\d:\d\d:\d\d(?:\.(?!0{6})\d{6})?\+00:00", re.ASCII
+)
 _SUBMICROSECOND_PATTERN = re.compile(r"[.,]\d{6}0*[1-9]")
 _DATE_BEFORE_OFFSET_PATTERN = re.compile(r"\d{4}-\d\d-\d\d(?= *[+Z]| +-)")
 _OFFSET_SPACE_PATTERN = re.compile(r" +(?=[-+Z]|$)")
@@ -101,6 +104,9 @@ def _convert_date(value: Any) -> str:
 def _convert_timestamp(value: Any) -> str:
     """Return ISO 8601 text in UTC. A value without an offset is UTC, as in SQLite's date functions."""
     if type(value) is str:
+        if _CANONICAL_TIMESTAMP_PATTERN.fullmatch(value):
+            datetime.fromisoformat(value)  # It raises for an impossible date.
+            return value
         if _SUBMICROSECOND_PATTERN.search(value):
             raise InvalidValueError("the precision exceeds one microsecond")
         if day := _DATE_BEFORE_OFFSET_PATTERN.match(value):  # `fromisoformat` would read it as a time.
