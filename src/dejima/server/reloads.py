@@ -1,6 +1,7 @@
 """Switches a running node to other files, either wholly or not at all."""
 
 import logging
+from collections import defaultdict
 from collections.abc import Callable, Collection
 from functools import partial
 from typing import NamedTuple
@@ -8,6 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from dejima.config.launch import Launch, PeerLaunch
+from dejima.config.model import Share
 from dejima.config.publication import EditReport
 from dejima.errors import DejimaError
 from dejima.server.publications import PublicationStore
@@ -196,14 +198,23 @@ def list_repairable_groups(previous: Launch, launch: Launch) -> set[str]:
     if not (isinstance(previous, PeerLaunch) and isinstance(launch, PeerLaunch)):
         return set()
 
-    def describe_group(entry: PeerLaunch, name: str) -> object:
-        return entry.alliance.groups.get(name), [share for share in entry.peer.shares if share.group == name]
-
+    names = launch.alliance.get_groups(launch.name).keys()
+    if launch == previous:
+        return set(names)
+    old_shares, new_shares = _group_shares(previous), _group_shares(launch)
     return {
         name
-        for name in launch.alliance.get_groups(launch.name)
-        if launch == previous or describe_group(previous, name) != describe_group(launch, name)
+        for name in names
+        if previous.alliance.groups.get(name) != launch.alliance.groups[name]
+        or old_shares.get(name) != new_shares.get(name)
     }
+
+
+def _group_shares(launch: PeerLaunch) -> dict[str, list[Share]]:
+    shares = defaultdict(list)
+    for share in launch.peer.shares:
+        shares[share.group].append(share)
+    return shares
 
 
 def _install_at_once(launch: Launch, activate: Activation, on_finished: Callable[[str], None]) -> None:

@@ -3,6 +3,7 @@
 import re
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from functools import lru_cache
 from typing import NamedTuple
 
 from dejima.config.model import PeerConfig, Share
@@ -94,6 +95,7 @@ def _list_statements(share: Share, dialect: str) -> Iterator[str]:
         yield from (remove_column_names(sql, dialect) for sql in split_statements(script or "", dialect))
 
 
+@lru_cache(4096)  # Each change of the rules asks again for every view.
 def remove_column_names(sql: str, dialect: str) -> str:
     """Return `sql` without the names that it uses only for columns and aliases, if it can be parsed."""
     try:

@@ -242,7 +242,7 @@ class Installer:
                 self._outbox.log(record)
         self._outbox.request_sync()
         self.files = files
-        self._groups.targets = {name: files.create_target(name, record) for name, record in records.items()}
+        self._groups.targets = files.create_targets(records)
         self._update_alliance()
 
     def reinstall_files(self) -> Procedure[None]:

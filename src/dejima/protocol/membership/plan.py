@@ -1,10 +1,12 @@
 """Splits a member's files into what takes effect at once, and what needs a switch."""
 
+from collections import defaultdict
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from dejima.config.model import Alliance, Group, PeerConfig
+from dejima.config.model import Alliance, Group, PeerConfig, Share
 from dejima.protocol.membership.groups import MEMBER_STAGES, compute_fingerprint
 from dejima.protocol.messages import Stage
 from dejima.protocol.records import GroupRecord
@@ -19,13 +21,22 @@ class Files(NamedTuple):
 
     def create_target(self, name: str, record: GroupRecord | None) -> GroupRecord:
         """Return the record that a switch of group `name` would put in place of `record`."""
-        definition = self.alliance.groups.get(name, _NO_GROUP)
-        stage = Stage.STARTED if self.config.name in definition.members else Stage.LEFT
-        shares = tuple(share for share in self.config.shares if share.group == name)
-        known = {*record.definition.members, *record.former_members} if record else set()
-        return GroupRecord(
-            name, stage, definition, shares, tuple(sorted(known.difference(definition.members)))
-        )
+        return self.create_targets({name: record})[name]
+
+    def create_targets(self, records: Mapping[str, GroupRecord | None]) -> dict[str, GroupRecord]:
+        """Like `create_target` for each of `records`, with one pass over the shares."""
+        shares: dict[str, list[Share]] = defaultdict(list)
+        for share in self.config.shares:
+            if share.group in records:
+                shares[share.group].append(share)
+        targets = {}
+        for name, record in records.items():
+            definition = self.alliance.groups.get(name, _NO_GROUP)
+            stage = Stage.STARTED if self.config.name in definition.members else Stage.LEFT
+            known = {*record.definition.members, *record.former_members} if record else set()
+            former_members = tuple(sorted(known.difference(definition.members)))
+            targets[name] = GroupRecord(name, stage, definition, tuple(shares[name]), former_members)
+        return targets
 
 
 def has_same_views(record: GroupRecord, target: GroupRecord) -> bool:
@@ -58,9 +69,9 @@ def list_views(group: str) -> tuple[str, str]:
 def plan_records(records: dict[str, GroupRecord], files: Files, new_stage: Stage) -> dict[str, GroupRecord]:
     """Return `records` with every change that cannot make copies differ. New groups get `new_stage`."""
     planned = records.copy()
-    for name in files.alliance.get_groups(files.config.name) | records:
+    names = dict.fromkeys(files.alliance.get_groups(files.config.name))
+    for name, target in files.create_targets(names | records).items():
         record = records.get(name)
-        target = files.create_target(name, record)
         if record is not None and record.stage in MEMBER_STAGES:
             if has_same_views(record, target):
                 planned[name] = replace(record, shares=target.shares)
@@ -97,8 +108,8 @@ def suspend_changed_groups(records: dict[str, GroupRecord], files: Files) -> dic
 def combine_shares(records: dict[str, GroupRecord], files: Files) -> Files:
     """Return what the database compiles: the shares of `records`, and beside them the proposed ones."""
     groups, shares = {}, []
-    for name, record in records.items():
-        target = files.create_target(name, record)
+    for name, target in files.create_targets(records).items():
+        record = records[name]
         groups[name] = record.definition
         shares += list(record.shares)
         if (view := get_proposed_view(record, target)) != name:
