@@ -8,6 +8,7 @@ from contextlib import closing, suppress
 import psycopg
 import pytest
 import uvloop
+from psycopg.conninfo import make_conninfo
 
 from dejima.backends.postgresql.sessions.connection import SessionConnection
 from dejima.backends.postgresql.sessions.login import Endpoint
@@ -47,10 +48,11 @@ def server_directory(tmp_path_factory):
 
 
 def create_endpoint(directory, **options):
-    with psycopg.connect(
-        postgresql.get_database_url(directory, "postgres"), password=PASSWORD, **options
-    ) as connection:
-        return Endpoint(connection.pgconn)
+    url = make_conninfo(
+        postgresql.get_database_url(directory, "postgres"), **{"password": PASSWORD} | options
+    )
+    with psycopg.connect(url) as connection:
+        return Endpoint(connection.pgconn, url)
 
 
 async def fetch_identity(endpoint):
@@ -110,3 +112,52 @@ def test_client_role_is_accepted_only_if_the_server_verifies_its_password(server
 
     assert uvloop.run(log_in("wrong")) is None
     assert uvloop.run(log_in(PASSWORD)) == (None if method == "trust" else (method, {}))
+
+
+@pytest.mark.parametrize("method", METHODS[1:])
+def test_session_reads_the_password_file_at_each_login(server_directory, tmp_path, method):
+    def write_password(password):
+        password_file.write_text(f"*:*:*:{method}:{password}\n")
+
+    def set_password(password):
+        with psycopg.connect(url, autocommit=True) as connection:
+            connection.execute(f"SET password_encryption = '{'md5' if method == 'md5' else METHODS[-1]}'")
+            connection.execute(f"ALTER USER CURRENT_USER PASSWORD '{password}'")
+        write_password(password)
+
+    (password_file := tmp_path / "pgpass").touch(0o600)
+    write_password(PASSWORD)
+    options = {"user": method, "password": "", "passfile": str(password_file)}
+    url = make_conninfo(postgresql.get_database_url(server_directory, "postgres"), **options)
+    endpoint = create_endpoint(server_directory, **options)
+    for password in ("second", PASSWORD):
+        set_password(password)
+        assert uvloop.run(fetch_identity(endpoint))[0] == [[method.encode(), b"t"]]
+
+
+@pytest.mark.parametrize("requirement", ["scram-sha-256", "md5,scram-sha-256", "!password", "!md5,!none"])
+@pytest.mark.parametrize("method", METHODS)
+def test_session_accepts_the_authentication_methods_that_libpq_does(server_directory, method, requirement):
+    """The server asks the peer's role for `method` only after the peer has connected."""
+    endpoint = create_endpoint(server_directory, user=METHODS[-1], require_auth=requirement)
+    endpoint._user = endpoint._identity[b"user"] = method.encode()
+    try:
+        create_endpoint(server_directory, user=method, require_auth=requirement)
+        expected_rows = [[method.encode(), b"t"]]
+    except psycopg.OperationalError:
+        expected_rows = []
+    actual_rows = []
+    with suppress(OSError):
+        actual_rows = uvloop.run(fetch_identity(endpoint))[0]
+    assert actual_rows == expected_rows
+
+
+def test_session_uses_a_renewed_root_certificate(server_directory, tmp_path):
+    root_file = shutil.copy(server_directory / "data" / "server.crt", tmp_path / "root.crt")
+    endpoint = create_endpoint(
+        server_directory, user="trust", sslmode="verify-ca", sslrootcert=str(root_file)
+    )
+    assert uvloop.run(fetch_identity(endpoint))[0] == [[b"trust", b"t"]]
+    create_certificate(tmp_path / "root")
+    with pytest.raises(OSError, match="CERTIFICATE_VERIFY_FAILED"):
+        uvloop.run(fetch_identity(endpoint))

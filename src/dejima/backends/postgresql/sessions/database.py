@@ -144,7 +144,7 @@ class SessionDatabase:
         return wire.build_call(b"SELECT WHERE pg_try_advisory_xact_lock_shared(%d)" % self._store.session_key)
 
     def _set_endpoint(self, connection: Connection) -> None:
-        self._endpoint, self._is_endpoint_refused = Endpoint(connection.libpq), False
+        self._endpoint, self._is_endpoint_refused = Endpoint(connection.libpq, self._store.url), False
         self._endpoint.is_pooler = connection.backend_pid != connection.libpq.backend_pid
         self._endpoint.on_refusal = lambda: setattr(self, "_is_endpoint_refused", True)
 
