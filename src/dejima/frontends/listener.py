@@ -16,6 +16,8 @@ from dejima.runtime.tls_stream import TlsTransport
 
 SWEEP_INTERVAL_SECONDS = 5
 DRAIN_POLL_INTERVAL_SECONDS = 0.02
+_KEEPALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 5, socket.TCP_KEEPINTVL: 5, socket.TCP_KEEPCNT: 4}
+"""The session of a client whose machine is gone ends after 25 s, and with it its backend and its locks."""
 
 
 async def open_listening_sockets(host: str, port: int) -> list[socket.socket]:
@@ -24,6 +26,9 @@ async def open_listening_sockets(host: str, port: int) -> list[socket.socket]:
     sockets = [bound_socket.dup() for bound_socket in server.sockets]
     server.close()
     for bound_socket in sockets:
+        bound_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)  # Accepted sockets inherit these.
+        for option, value in _KEEPALIVE_OPTIONS.items():
+            bound_socket.setsockopt(socket.IPPROTO_TCP, option, value)
         bound_socket.listen(limits.MAX_CONNECTION_COUNT)
     return sockets
 

@@ -16,7 +16,7 @@ from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.connection import MAX_SEND_BUFFER_BYTES, Connection
 from dejima.runtime.framing import MAX_FRAME_BYTES, NODE_GREETING, Origin, check_greeting, decode_payload
 from dejima.runtime.gossip import GOSSIP_PREFIX, Gossip
-from dejima.runtime.sockets import CONNECT_TIMEOUT_SECONDS, parse_address, start_listener
+from dejima.runtime.sockets import open_stream, start_listener
 from dejima.runtime.tls import TlsIdentity
 
 MIN_CONNECT_INTERVAL_SECONDS = 0.05
@@ -239,11 +239,8 @@ class Transport:
         if not address:
             self._fail_connect(node, address, "alliance.toml does not list it")
             return
-        host, port = parse_address(address)
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                # The placeholder protocol keeps a timeout from also being reported by `handle_closed`.
-                stream, _ = await loop.create_connection(asyncio.Protocol, host, port)
+            stream = await open_stream(address)  # A timeout must not also be reported by `handle_closed`.
         except OSError as error:
             self._fail_connect(node, address, error.strerror or type(error).__name__)
             return
