@@ -140,6 +140,17 @@ class RunningCluster:
         lines = RunDirectory(self.directory).get_log_file(name).read_text().split("\n")[:-1]
         return [json.loads(line) for line in lines if line.startswith("{")]
 
+    def reload_node(self, name):
+        """Send SIGHUP, and return the event that the node logs for it."""
+
+        def list_reloads():
+            events = (entry["event"] for entry in self.read_log(name))
+            return [event for event in events if event in ("credentials_reloaded", "reload_failed")]
+
+        reload_count = len(list_reloads())
+        os.kill(self.manifest.nodes[name].pid, signal.SIGHUP)
+        return wait_until(lambda: list_reloads()[reload_count:])[0]
+
     def is_running(self, name):
         return get_running_pid(RunDirectory(self.directory).get_pid_file(name)) is not None
 

@@ -6,7 +6,6 @@ The directories have only alliance.toml and authority.crt in common.
 import copy
 import os
 import shutil
-import signal
 import sys
 
 from typer.testing import CliRunner
@@ -26,7 +25,7 @@ from dejima.tools.plan import LOCAL_HOST, MIRROR_SUFFIX
 from dejima.tools.ports import LOOPBACK, allocate_ports
 from dejima.tools.processes import start_process
 from dejima.tools.readiness import wait_until_ready
-from tests.support.clusters import RunningCluster, run_command, wait_until
+from tests.support.clusters import RunningCluster, run_command
 
 MIRROR_PROCESS = "process"
 """A peer with this `mirror` value gets the node PEER.mirror, which `dejima mirror run` serves."""
@@ -150,17 +149,6 @@ class DeployedAlliance(RunningCluster):
         options = ["--key-file", self.authority_key_file, "--output", certificate_file, "--host", host]
         invoke_command("certificate", "sign", self.authority_directory, name, request_file, *options)
         invoke_command("certificate", "install", directory, name, certificate_file)
-
-    def reload_node(self, name):
-        """Send SIGHUP, and return the event that the node logs for it."""
-
-        def list_reloads():
-            events = (entry["event"] for entry in self.read_log(name))
-            return [event for event in events if event in ("credentials_reloaded", "reload_failed")]
-
-        reload_count = len(list_reloads())
-        os.kill(self.manifest.nodes[name].pid, signal.SIGHUP)
-        return wait_until(lambda: list_reloads()[reload_count:])[0]
 
     def run_peer_command(self, command, name, *arguments):
         """Run `dejima peer COMMAND` in the directory of peer `name`, and return the completed process."""

@@ -1,10 +1,12 @@
 """Everything that one node process needs, with addresses, paths and secrets resolved."""
 
 from enum import StrEnum
+from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from dejima.config.model import MAX_TRIAL_WORKERS, Alliance, PeerConfig, Retention
+from dejima.config.tokens import READ_TOKEN_FILE_NAME, WRITE_TOKEN_FILE_NAME, read_tokens
 
 
 class NodeLaunch(Struct, frozen=True, kw_only=True, tag=True):
@@ -36,6 +38,8 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
     sql_address: str | None
     write_tokens: tuple[str, ...]
     read_tokens: tuple[str, ...] = ()
+    token_directory: str | None = None
+    """Has the files of further tokens. A launch file omits those, so that SIGHUP can add and revoke them."""
     client_certificate_file: str | None = None
     """With `client_private_key_file`, turns on TLS for the client ports."""
     client_private_key_file: str | None = None
@@ -43,6 +47,17 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
     """The cores that this peer need not share with other nodes."""
     replica_index: int = 0
     """0 for the process at the peer's `address`, and from 1 for those at its `standby_addresses`."""
+
+    def add_file_tokens(self) -> "PeerLaunch":
+        """Return this launch with the tokens in `token_directory`, or raise `ConfigurationError`."""
+        if (directory := self.token_directory) is None:
+            return self
+        return structs.replace(
+            self,
+            write_tokens=self.write_tokens + read_tokens(Path(directory, WRITE_TOKEN_FILE_NAME), {}),
+            read_tokens=self.read_tokens + read_tokens(Path(directory, READ_TOKEN_FILE_NAME), {}),
+            token_directory=None,
+        )
 
     def describe_rules(self) -> object:
         """Return a value that differs for launches whose shares may compile differently."""

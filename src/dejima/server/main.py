@@ -32,7 +32,7 @@ def read_launch(launch_file: Path) -> Launch:
         launch: Launch = msgspec.json.decode(launch_file.read_bytes(), type=Launch)
     except (OSError, msgspec.DecodeError) as error:
         raise DejimaError(f"cannot read the launch file {launch_file}: {error}") from error
-    return launch
+    return launch.add_file_tokens() if isinstance(launch, PeerLaunch) else launch
 
 
 def run_node(load_launch: Callable[[], Launch]) -> None:

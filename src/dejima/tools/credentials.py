@@ -3,7 +3,7 @@
 import os
 import re
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from dejima.config.alliance import list_nodes, load_alliance
@@ -11,12 +11,12 @@ from dejima.config.document import read_text, suggest_name
 from dejima.config.idempotency_secret import get_secret_file, read_idempotency_secret
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import get_peer_directory
+from dejima.config.tokens import READ_TOKEN_FILE_NAME, WRITE_TOKEN_FILE_NAME, check_file_mode
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.storage.files import replace_file
 from dejima.tools.files import write_private_file
 
 AUTHORITY_FILE_NAME = "authority.crt"
-MIN_TOKEN_LENGTH = 16
 _PASSWORD_PATTERN = re.compile(r"//[^/@]*:[^/@]*@|[?&]password=")
 _HOST_PATTERN = re.compile(r"(\*\.)?[\w.-]+|([0-9a-fA-F]*:){2}[0-9a-fA-F:.]*", re.ASCII)
 
@@ -35,8 +35,8 @@ class NodeDirectory:
         """The key and its certificate in one file, so that a rotation replaces both atomically."""
         self.request_file = self.path / "request.csr"
         self.request_key_file = self.path / "request.key"
-        self.write_token_file = self.path / "write_tokens"
-        self.read_token_file = self.path / "read_tokens"
+        self.write_token_file = self.path / WRITE_TOKEN_FILE_NAME
+        self.read_token_file = self.path / READ_TOKEN_FILE_NAME
 
     def write_file(self, file: Path, content: bytes) -> None:
         """Write a private file. Root gives it to the node's user, so that the node can still read it."""
@@ -159,37 +159,10 @@ def add_token(directory: Path, name: str, *, read_only: bool) -> str:
     return token
 
 
-def read_tokens(token_file: Path, environment: Mapping[str, str]) -> tuple[str, ...]:
-    """Return the tokens in `token_file` and in the variable of `environment` that is named after it."""
-    variable = f"DEJIMA_{token_file.name.upper()}"
-    entries = [("environment", variable, token) for token in environment.get(variable, "").split(",")]
-    if token_file.exists():
-        check_file_mode(token_file)
-        for index, line in enumerate(read_text(token_file).splitlines()):
-            entries.append((str(token_file), f"line {index + 1}", line.partition("#")[0]))
-    tokens = []
-    for source, location, text in entries:
-        if not (token := text.strip()):
-            continue
-        if len(token) < MIN_TOKEN_LENGTH or not all("!" <= character <= "~" for character in token):
-            cause = f"a token needs at least {MIN_TOKEN_LENGTH} ASCII characters, without spaces"
-            raise ConfigurationError(source, location, cause, "generate one with `dejima token create`")
-        tokens.append(token)
-    return tuple(tokens)
-
-
 def check_password_file(peer: PeerConfig) -> None:
     """Refuse a peer.toml with a database password that other users can access."""
     if _PASSWORD_PATTERN.search(peer.database or ""):
         check_file_mode(Path(peer.file))
-
-
-def check_file_mode(file: Path) -> None:
-    """Refuse a secret that users other than its owner can access."""
-    if (mode := file.stat().st_mode & 0o777) & 0o077:
-        raise ConfigurationError(
-            str(file), "(file)", f"mode {mode:03o} lets other users access this secret", f"chmod 600 {file}"
-        )
 
 
 def _check_node_name(alliance: Alliance, name: str) -> None:

@@ -10,8 +10,9 @@ from dejima.config.document import split_address, suggest_name
 from dejima.config.launch import MirrorLaunch, PeerLaunch, WitnessLaunch
 from dejima.config.model import Alliance
 from dejima.config.peer import MANAGED_POSTGRESQL, NO_MIRROR, SQLITE_PREFIX, load_peer
+from dejima.config.tokens import check_file_mode, read_tokens
 from dejima.errors import ConfigurationError, DejimaError
-from dejima.tools.credentials import NodeDirectory, check_file_mode, check_password_file, read_tokens
+from dejima.tools.credentials import NodeDirectory, check_password_file
 from dejima.tools.launches import EMBEDDED_DATABASE_NAME
 
 

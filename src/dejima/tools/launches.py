@@ -11,7 +11,7 @@ from dejima.config.launch import Launch, MirrorLaunch, PeerLaunch, WitnessLaunch
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.neighbourhood import select_nearby_groups
 from dejima.config.peer import MANAGED_POSTGRESQL, NO_MIRROR, SQLITE_PREFIX, load_peer
-from dejima.tools.credentials import NodeDirectory, check_password_file, read_tokens
+from dejima.tools.credentials import NodeDirectory, check_password_file
 from dejima.tools.manifest import ClusterError, RunDirectory
 from dejima.tools.plan import MIRROR_SUFFIX, Host, Plan, list_standbys
 
@@ -115,7 +115,7 @@ class LaunchFactory:
             plan.hosts[other.host].address == plan.hosts[host].address and not key.endswith(MIRROR_SUFFIX)
             for key, other in plan.nodes.items()
         )
-        return PeerLaunch(
+        launch = PeerLaunch(
             core_count=len(os.sched_getaffinity(0)) // node_count,
             peer=peer,
             database_url=database_url,
@@ -123,9 +123,11 @@ class LaunchFactory:
             http_address=plan.get_listen_address(replica, 1),
             sql_address=plan.get_listen_address(replica, 2),
             replica_index=replica_index,
-            write_tokens=(plan.nodes[name].token, *read_tokens(node.write_token_file, {})),
-            read_tokens=read_tokens(node.read_token_file, {}),
+            write_tokens=(plan.nodes[name].token,),
+            token_directory=str(node.path),
             client_certificate_file=fields["certificate_file"] if plan.has_client_tls(replica) else None,
             client_private_key_file=fields["private_key_file"] if plan.has_client_tls(replica) else None,
             **fields,
         )
+        launch.add_file_tokens()  # The command reports an invalid file before any node reads it.
+        return launch

@@ -16,6 +16,7 @@ from dejima.config.launch import NodeLaunch
 from dejima.config.levels import MAX_PROTOCOL_LEVEL, MIN_PROTOCOL_LEVEL
 from dejima.config.model import Alliance
 from dejima.config.publication import PUBLISHER_NAME, LevelOrder, Publication, describe_nodes, list_partners
+from dejima.config.tokens import check_file_mode
 from dejima.errors import DejimaError
 from dejima.runtime.connection import Connection
 from dejima.runtime.framing import NODE_GREETING, Capabilities
@@ -23,7 +24,7 @@ from dejima.runtime.gossip import Announcement, decode_announcement, send_announ
 from dejima.runtime.levels import LevelState
 from dejima.runtime.sockets import parse_address
 from dejima.runtime.tls import TlsIdentity
-from dejima.tools.credentials import AUTHORITY_FILE_NAME, check_file_mode, is_deployment
+from dejima.tools.credentials import AUTHORITY_FILE_NAME, is_deployment
 from dejima.tools.deployment import check_addresses
 from dejima.tools.launches import resolve_addresses
 from dejima.tools.manifest import RunDirectory
