@@ -259,4 +259,20 @@ def generate_request(generator):
 @pytest.mark.parametrize("seed", range(10))
 def test_random_messages_get_the_responses_of_the_plain_database(cluster, plain_url, seed):
     generator = random.Random(seed)
-    assert_same_responses(cluster, plain_url, [generate_request(generator) for _ in range(60)])
+    requests = [generate_request(generator) for _ in range(60)]
+    with psycopg.connect(plain_url) as connection:
+        if connection.info.server_version >= 18_00_00:  # An Execute of a failed Query's portal can crash it.
+            close_portal = build_message(b"C", b"P\0") + SYNC
+            requests = [
+                each
+                for request in requests
+                for each in ([request, close_portal] if isinstance(request, str) else [request])
+            ]
+    assert_same_responses(cluster, plain_url, requests)
+
+
+def test_portal_of_a_failed_query_is_not_executed(cluster):
+    failing_query = "BEGIN; SELECT 1 / (id - 3) FROM generate_series(1, 4) AS id"
+    requests = [failing_query, build_execute() + SYNC]
+    _, (_, [error, status], _), *_ = run_requests(cluster.manifest.peers["a"].sql_url, requests)
+    assert (error[b"C"], status) == (b"25P02", b"ZE")

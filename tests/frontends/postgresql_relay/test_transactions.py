@@ -251,11 +251,12 @@ def test_session_cannot_bypass_the_peer(connect):
 
 def test_read_only_token_cannot_write_any_table(connect, read_token):
     connection = connect(password=read_token)
+    can_reset = connection.info.server_version < 16_00_00  # Later servers refuse that themselves.
     for setup in (
         "",
         "SET default_transaction_read_only = off",
         "BEGIN READ WRITE",
-        "BEGIN; RESET transaction_read_only",
+        "BEGIN; RESET transaction_read_only" if can_reset else "BEGIN; SET transaction_read_only = off",
     ):
         for sql in ("INSERT INTO cache VALUES (5)", "SELECT add_note(1)", "NOTIFY events", "LOCK item"):
             connection.execute(setup)

@@ -163,6 +163,7 @@ class Dispatcher:
         if transaction is None and is_alone and statement.is_plain_query and self._has_write_token:
             return await self.statements.send_command(command, prepared)
         if backend.status == wire.FAILED:
+            await self.statements.check_failed_portal(command)
             await self.statements.send_command(command, prepared)
         else:
             await self._run_statement(Execution(command, prepared, statement, [], []), is_alone=is_alone)

@@ -115,12 +115,25 @@ class PreparedStatements:
             is_repeatable=inner.is_repeatable and statement.is_repeatable,
         )
 
+    async def check_failed_portal(self, command: Command) -> None:
+        """In a failed transaction, raise the server's error for an Execute of the portal of a failed Query.
+
+        PostgreSQL 18 reads that portal's freed statements first, and a crash would restart the whole server.
+        """
+        is_unbound = command.portal_name == b"" and command.arguments is None and b"" not in self.portals
+        if is_unbound and command.execution and not command.is_simple:
+            await self._channel.run_calls(wire.build_message(b"D", b"P\0"))  # It fails if there is none.
+            message = "current transaction is aborted, commands ignored until end of transaction block"
+            raise SqlError(errors.IN_FAILED_SQL_TRANSACTION, message)
+
     async def send_command(
         self, command: Command, prepared: Prepared, calls: Sequence[bytes] = (), *, executes: bool = True
     ) -> None:
         """Relay `command` after the peer's `calls`. Without `executes`, omit its Query or Execute message."""
         if command.is_simple:
             if executes:
+                if self._backend.status != wire.FAILED or prepared.statement.savepoint_name:
+                    self.portals.pop(b"", None)  # The Query replaces it.
                 await self._channel.relay_messages(command.execution, calls)
                 command.has_completed = True
             return
