@@ -277,12 +277,14 @@ def test_token_can_repeat_definitions_and_drop_a_table_with_its_triggers(connect
 def create_audit_trail(connect):
     """A function that creates the table trip, whose trigger inserts into `audit_table`."""
 
-    def create_tables(audit_table="trip_audit"):
+    def create_tables(audit_table="trip_audit", setting="", is_deferred=False):
+        kind, timing = ("CONSTRAINT", "INITIALLY DEFERRED") if is_deferred else ("", "")
         connect().execute(f"""CREATE TABLE trip (id int PRIMARY KEY);
             CREATE TABLE trip_audit (id int PRIMARY KEY, author member_name);
-            CREATE FUNCTION record_trip() RETURNS trigger LANGUAGE plpgsql
+            CREATE FUNCTION record_trip() RETURNS trigger LANGUAGE plpgsql {setting}
                 AS 'BEGIN INSERT INTO {audit_table} (id) VALUES (NEW.id); RETURN NULL; END';
-            CREATE TRIGGER record_trip AFTER INSERT ON trip FOR EACH ROW EXECUTE FUNCTION record_trip()""")
+            CREATE {kind} TRIGGER record_trip AFTER INSERT ON trip {timing}
+                FOR EACH ROW EXECUTE FUNCTION record_trip()""")
 
     yield create_tables
     connect().execute("""DROP SCHEMA IF EXISTS other CASCADE;
@@ -318,21 +320,38 @@ def test_token_can_replace_an_audit_table_that_no_trigger_uses(connect, create_a
 
 
 @pytest.mark.parametrize(
-    "audit_table",
-    [
-        "public.trip_audit",
-        pytest.param(
-            "trip_audit",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="pg_temp is searched first"),
-        ),
-    ],
+    ("audit_table", "setting"),
+    [("public.trip_audit", ""), ("trip_audit", "SET search_path = public, pg_temp")],
 )
-def test_temporary_table_does_not_shadow_an_audit_table(connect, create_audit_trail, audit_table):
-    create_audit_trail(audit_table)
+def test_temporary_table_does_not_hide_a_qualified_audit_table(
+    connect, create_audit_trail, audit_table, setting
+):
+    create_audit_trail(audit_table, setting)
     connection = connect()
     connection.execute("CREATE TEMP TABLE trip_audit (id int)")
     connection.execute("INSERT INTO trip VALUES (1)")
     assert get_result(connect(), "TABLE trip_audit") == [(1, "a")]
+
+
+def test_write_is_refused_while_a_temporary_table_hides_its_audit_table(connect, create_audit_trail):
+    create_audit_trail()
+    connection = connect()
+    connection.execute("CREATE TEMP TABLE trip_audit (id int)")
+    assert get_result(connection, "INSERT INTO trip VALUES (2)") == "42501"
+    assert get_result(connection, "UPDATE item SET value = 1 WHERE id = 1") == "UPDATE 1"
+    connection.execute("DISCARD TEMP")
+    connection.execute("INSERT INTO trip VALUES (3)")
+    assert get_result(connect(), "SELECT * FROM trip FULL JOIN trip_audit USING (id)") == [(3, "a")]
+
+
+@pytest.mark.parametrize("ending", ["", "SET CONSTRAINTS record_trip IMMEDIATE; DISCARD TEMP;"])
+def test_later_temporary_table_cannot_hide_the_audit_table_of_a_deferred_trigger(
+    connect, create_audit_trail, ending
+):
+    create_audit_trail(is_deferred=True)
+    sql = f"BEGIN; INSERT INTO trip VALUES (1); CREATE TEMP TABLE trip_audit (id int); {ending} COMMIT"
+    assert get_result(connect(), sql) == "42501"
+    assert get_result(connect(), "TABLE trip") == []
 
 
 @pytest.fixture

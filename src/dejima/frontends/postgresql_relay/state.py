@@ -97,9 +97,7 @@ class SessionState:
         (isolation, read_only, timeout_ms), *relations = (
             [(value or b"").decode(errors="replace") for value in row] for row in rows
         )
-        is_temporary = {
-            name: flag == "t" for name, flag in relations if name not in self.views.requested_names
-        }
+        relations = [each for each in relations if each[0] not in self.views.requested_names]
         if len(self.modes_by_options) >= _MAX_CACHED_MODES_COUNT:
             self.modes_by_options.clear()
         modes = self.modes_by_options[options] = Modes(
@@ -107,8 +105,8 @@ class SessionState:
             not isolation.startswith("read"),
             isolation == "serializable",
             int(timeout_ms) / 1000 if timeout_ms else math.inf,
-            frozenset(filter(is_temporary.get, is_temporary)),
-            frozenset(is_temporary),
+            frozenset(name for name, is_temporary in relations if is_temporary == "t"),
+            frozenset(name for name, _ in relations),
         )
         # A reload of the server's configuration can end a read-only default at any time.
         self._has_uncommitted_modes |= modes.is_read_only and "read only" not in options

@@ -393,6 +393,8 @@ class Transaction:
 
     async def _execute_with_locks(self, execution: Execution, modes: Modes) -> None:
         command, statement = execution.command, execution.statement
+        if statement.query == DEFERRED_WORK.query:
+            self._planner.check_deferred_triggers(self._operations, modes.temporary_names)
         is_fetch = statement.keyword in ("fetch", "move")
         is_known = self._planner.is_known(statement) and not statement.calls_volatile_code
         if (is_fetch and self._has_audited_cursor) or not (is_known or await self._is_code_known()):
@@ -406,7 +408,7 @@ class Transaction:
             await self.locks.lock_query(
                 query,
                 parameters,
-                self._planner.get_expected_locks(statement),
+                self._planner.get_expected_locks(statement, query),
                 has_one_snapshot=modes.has_one_snapshot,
             )
         elif self.locks.inherited:
@@ -506,9 +508,10 @@ class Transaction:
             activity_rows = self._backend.rows
             await self._channel.run_calls(self._build_view_target_call(""))
             self._backend.rows = activity_rows
+        row_count = self._backend.capture.count_rows()
         output = await self._collect_effects(statement, query, locks, output)
-        if locks:
-            self._planner.record_table_locks(statement, locks)
+        if locks or query.audit_scope is not None:
+            self._planner.record_table_locks(statement, query, locks, row_count)
         if not statement.waits_for_locks and (command.is_simple or command.arguments is not None):
             merge_locks(locks, (await self.locks.compute_locks(query, parameters))[0])
         if (claim := query.plan.claim) is not None:
@@ -639,6 +642,7 @@ class Transaction:
     async def run_deferred_work(self) -> None:
         """Check the member's deferred constraints, and run its deferred triggers."""
         modes = await self.get_modes()
+        self._planner.check_deferred_triggers(self._operations, modes.temporary_names)
         statement, sql = DEFERRED_WORK, self._database.deferred_sql
         if self.has_unmanaged_writes():
             statement, sql = replace(statement, runs_unknown_code=self._has_audited_cursor), statement.query

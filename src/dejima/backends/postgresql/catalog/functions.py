@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import pairwise
 from typing import Any
 
 from dejima.backends.postgresql.catalog.checks import reads_changing_input
@@ -35,6 +36,8 @@ class AccessGraph:
         self._querying_functions: set[str] = set()
         self._procedural_functions: set[str] = set()
         """Their accesses are not just those of their SQL statements."""
+        self._unqualified_names: dict[str, set[str]] = {}
+        """Of the relations in each function whose search path can begin with temporary ones."""
         for relation in relations:
             self._edges["table", relation.name] = set(self._find_references(relation.view_sql or ""))
             self._edges["insert", relation.name] = {("table", relation.name)} if relation.view_sql else set()
@@ -51,6 +54,10 @@ class AccessGraph:
             self._querying_functions.add(function.proname)
         if (function.hides_notify_schema and "pg_notify" in words) or ". pg_notify" in " ".join(words):
             self._uncaptured_notifiers.add(function.proname)
+        if not function.searches_temporary_last:
+            names = {word for previous, word in pairwise(["", *words]) if previous != "."}
+            names.update(name.rpartition(".")[2] for name in declared_tables or ())
+            self._unqualified_names.setdefault(function.proname, set()).update(names & self._relations.keys())
         edges = self._edges.setdefault(("function", function.proname), set())
         if declared_tables is not None:
             edges.update(("table", name) for name in declared_tables)
@@ -107,6 +114,16 @@ class AccessGraph:
         """Return whether the functions can reach the built-in `pg_notify` instead of the capturing one."""
         nodes = self._find_reachable_nodes(function_names)
         return any(("function", name) in nodes for name in self._uncaptured_notifiers)
+
+    def list_hideable_names(self, function_names: Iterable[str]) -> list[str]:
+        """Return the names by which the functions would find a temporary relation instead of their own."""
+        pending, found = set(function_names), set[str]()
+        while pending := (pending - found) & self._unqualified_names.keys():
+            found |= pending
+            pending = {
+                name for each in pending for kind, name in self._edges["function", each] if kind == "function"
+            }
+        return sorted(set[str]().union(*map(self._unqualified_names.__getitem__, found)))
 
     def is_unstable(self, function_name: str) -> bool:
         """Return whether the function's result can depend on a table, the time or the session."""

@@ -193,6 +193,8 @@ FUNCTIONS = f"""
 SELECT proname, lanname, provolatile = 'i' AS is_immutable,
     EXISTS (SELECT FROM unnest(proconfig) AS setting WHERE setting ~ '^search_path=(?!{NOTIFY_SCHEMA})')
         AS hides_notify_schema,
+    EXISTS (SELECT FROM unnest(proconfig) AS setting WHERE setting ~ '^search_path=.*, pg_temp$')
+        AS searches_temporary_last,
     coalesce(pg_get_function_sqlbody(p.oid), prosrc) AS body
 FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace JOIN pg_language l ON l.oid = prolang
 WHERE {_IS_MEMBER_SCHEMA} AND NOT EXISTS

@@ -80,6 +80,10 @@ class MemberSchema:
             name: [each for _, names, _ in calls[oid] for each in names] for oid, name in self._names.items()
         }
         """The functions that the triggers, defaults and checks of each table or view call."""
+        self.hideable_names = {
+            name: self._graph.list_hideable_names(self.table_functions[name]) for name in sorted(reasons)
+        }
+        """By managed table, the relations that this code names without a schema."""
         for oid, name in self._names.items():
             texts = [*(row.default_sql or "" for row in columns[oid]), *(row.sql for row in triggers[oid])]
             self.table_functions[name] += self.system_functions.intersection(split_words(" ".join(texts)))

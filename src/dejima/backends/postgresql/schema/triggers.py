@@ -27,7 +27,7 @@ from dejima.backends.postgresql.schema.stored_keys import (
     list_generated_keys,
 )
 from dejima.errors import DejimaError
-from dejima.sql.text import quote_text
+from dejima.sql.text import quote_name, quote_text
 
 ROW_NOTICE, VIEW_NOTICE, CONFIRMATION_NOTICE = NOTICE_CODES = b"DJ001", b"DJ002", b"DJ003"
 PLANNING_NOTICE = b"DJ004"
@@ -255,6 +255,23 @@ def _check_encoding(session: Session, schema: MemberSchema) -> None:
         )
 
 
+def _build_hiding_check(schema: MemberSchema) -> str:
+    """Return PL/pgSQL that refuses a write to table `name` while its triggers would use a temporary table."""
+    cases = [
+        f"WHEN {quote_text(table)} THEN coalesce("
+        + ", ".join(f"to_regclass({quote_text('pg_temp.' + quote_name(each))})" for each in names)
+        + ")"
+        for table, names in schema.hideable_names.items()
+        if names
+    ]
+    hiding_relation = f"(CASE name {' '.join(cases)} END)"
+    check = f""" IF {hiding_relation} IS NOT NULL THEN
+        RAISE 'the temporary relation % hides a table from a trigger of table %', {hiding_relation}, name
+        USING ERRCODE = 'insufficient_privilege', HINT = 'Give it another name. Or name the schema in the '
+            'function, or end its search_path with pg_temp.'; END IF;"""
+    return check if cases else ""
+
+
 def create_functions(session: Session, schema: MemberSchema, peer: str) -> None:
     message = quote_text(
         f"table % is managed by the dejima peer {peer}: "
@@ -265,6 +282,7 @@ def create_functions(session: Session, schema: MemberSchema, peer: str) -> None:
     utf8_settings = f"{image_settings} SET client_encoding = 'UTF8'"  # Other encodings lose characters.
     encoding_check = f""" IF {build_lossy_text_test("concat(first_image, second_image)")} THEN
         RAISE 'a row of table % has text that changes in UTF-8', name USING ERRCODE = '22P05'; END IF;"""
+    row_checks = (encoding_check if _converts_text(session) else "") + _build_hiding_check(schema)
     is_confirming = (
         "sha256(current_setting('dejima.secret', true)::bytea) "
         f"= decode('{sha256(CONFIRMATION_SECRET).hexdigest()}', 'hex')"
@@ -278,7 +296,7 @@ def create_functions(session: Session, schema: MemberSchema, peer: str) -> None:
         f"{_REFUSE_FUNCTION} RETURNS trigger": f"DECLARE name text := TG_TABLE_NAME; BEGIN {refuse}; END",
         f"""{OWN_SCHEMA}.dejima_capture_row(name text, event text, relation oid, location tid, writer xid,
             first_image anyelement, second_image anycompatible) RETURNS boolean {utf8_settings}""": f"""BEGIN
-            IF {_IS_CAPTURING} THEN{encoding_check if _converts_text(session) else ""}
+            IF {_IS_CAPTURING} THEN{row_checks}
                 RAISE INFO USING ERRCODE = '{ROW_NOTICE.decode()}', TABLE = name,
                     MESSAGE = concat(event, first_image, second_image),
                     DETAIL = concat(event, relation, location, writer);

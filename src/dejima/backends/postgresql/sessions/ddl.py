@@ -64,7 +64,10 @@ def get_object_kind(tokens: Tokens, start: int) -> str:
             raise _build_error(" ".join(pair).upper())
         if tokens[index] == "grant" and kind == "schema":
             raise _build_error("GRANT")
-        if tokens[index].lstrip('"').startswith(("dejima_", "pg_temp")):
+        ends_path = (tokens[index - 1], tokens[index]) == (",", "pg_temp") and tokens[index + 1] != "."
+        if tokens[index].lstrip('"').startswith(("dejima_", "pg_temp")) and not (
+            ends_path and kind in ("function", "procedure")
+        ):
             raise _build_error("DDL on the peer's objects or in pg_temp")
     return kind
 

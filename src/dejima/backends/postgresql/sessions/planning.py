@@ -11,9 +11,11 @@ from dejima.backends.postgresql.apply.sequences import SequenceTracker
 from dejima.backends.postgresql.catalog.schema import MemberSchema
 from dejima.backends.postgresql.connection import Connection
 from dejima.backends.postgresql.sessions.activity import compare_activity
+from dejima.backends.postgresql.sessions.guard import build_forbidden_error
 from dejima.backends.postgresql.sessions.statements import DEFERRED_WORK, SessionStatement
 from dejima.backends.postgresql.trials.audit import Auditor, AuditScope
 from dejima.backends.postgresql.trials.claim_locks import ClaimLock
+from dejima.engine.backend import Operation
 from dejima.engine.commits.feed import decode_batches, list_schemas
 from dejima.engine.refusals import StepError
 from dejima.engine.steps.execution import SqlExecutor
@@ -24,6 +26,7 @@ from dejima.sql.errors import StatementError
 from dejima.sql.templates import CACHE_SIZE
 
 CONTENTION_SECONDS = 10.0
+_MAX_TYPICAL_ROW_COUNT = 100
 
 _RELATIONS_SQL = """SELECT oid::bigint, relname, pg_table_is_visible(oid) FROM pg_class
 WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't'
@@ -66,6 +69,7 @@ class SessionPlanner:
         self._auditor = auditor
         self._sequences = sequences
         self._tables = schema.tables
+        self._hideable_names = schema.hideable_names
         self.table_names = frozenset(schema.tables)
         self._cascading_tables = {name for name, table in schema.tables.items() if table.definition.triggers}
         self._cascading_tables.update(
@@ -74,7 +78,7 @@ class SessionPlanner:
             for key in table.definition.foreign_keys
             for name in (table.name, key.parent_table)
         )
-        self._table_locks: dict[frozenset[str], LockSet] = {}
+        self._table_locks: dict[tuple[frozenset[str], AuditScope | None], LockSet] = {}
         self._contention_times: dict[frozenset[str], float] = {}
         self._managed_names = {name for _, name, _ in relations}
         self._managed_names -= {name for oid, name, _ in relations if oid not in managed_oids}
@@ -89,18 +93,26 @@ class SessionPlanner:
         self._scopes.clear()
         self._table_locks.clear()
 
-    def record_table_locks(self, statement: SessionStatement, locks: LockSet) -> None:
-        """Remember which whole tables the triggers and functions of `statement` have read."""
+    def record_table_locks(
+        self, statement: SessionStatement, query: PlannedQuery, locks: LockSet, row_count: int
+    ) -> None:
+        """Remember which whole tables the triggers and functions of `statement` have read.
+
+        A large `row_count` of changed rows escalates its locks, and a text that is too long to plan widens
+        its audit. Neither says anything about the next statement with the same words.
+        """
+        if row_count > _MAX_TYPICAL_ROW_COUNT:
+            return
         if table_locks := {key: mode for key, mode in locks.items() if mode & READ and len(key) == 1}:
             if len(self._table_locks) >= CACHE_SIZE:
                 self._table_locks.clear()
-            self._table_locks[statement.names] = table_locks
+            self._table_locks[statement.names, query.audit_scope] = table_locks
         elif self._table_locks:
-            self._table_locks.pop(statement.names, None)
+            self._table_locks.pop((statement.names, query.audit_scope), None)
 
-    def get_expected_locks(self, statement: SessionStatement) -> LockSet:
+    def get_expected_locks(self, statement: SessionStatement, query: PlannedQuery) -> LockSet:
         """Return the recorded table locks. Waiting for them first avoids a conflict afterwards."""
-        return dict(self._table_locks.get(statement.names, ()))
+        return dict(self._table_locks.get((statement.names, query.audit_scope), ()))
 
     def record_contention(self, statement: SessionStatement, now: float) -> None:
         if len(self._contention_times) >= CACHE_SIZE:
@@ -149,6 +161,17 @@ class SessionPlanner:
         if statement.calls_writer:  # It may write a table without capture.
             scope = scope or AuditScope(plan.tables, frozenset())
         return PlannedQuery(plan, literals, scope)
+
+    def check_deferred_triggers(
+        self, operations: Iterable[Operation], temporary_names: frozenset[str]
+    ) -> None:
+        """Raise `StepError` if one would use a temporary table. The capture tests only earlier tables."""
+        for table in {operation[0] for operation in operations} & self.table_names if temporary_names else ():
+            if any(each.contype == "t" and each.condeferrable for each in self._tables[table].constraints):
+                for name in sorted(temporary_names.intersection(self._hideable_names[table])):
+                    raise build_forbidden_error(
+                        f"the temporary relation {name} hides a table from a trigger of table {table}"
+                    )
 
     def get_scope(self, statement: SessionStatement) -> AuditScope | None:
         """Return the result of `Auditor.find_scope`. `is_known` is true afterwards."""
