@@ -104,7 +104,7 @@ class InProcessAlliance:
     def run_trials(self, operations):
         """Return each participant's last trial of `operations`, which have one origin."""
         origin = operations[0].route[0]
-        steps = defaultdict(lambda: [Step(incoming=[]) for _ in operations])
+        steps = defaultdict(lambda: [Step(incoming=[], origin=origin) for _ in operations])
         for step, operation in zip(steps[origin], operations, strict=True):
             step.statements = [Statement(sql, operation.parameters, 1) for sql in operation.statements]
             if operation.uses_sql_port:  # The relay has run the statements, and passes on their rows.

@@ -160,7 +160,8 @@ class PostgresqlBackend:
             _current_state.set(runner := self._pool.acquire_runner())
         except StorageError as error:
             raise _translate_trial_error(error, is_client_sql=False) from None
-        runner.operations += _exclude_sequences(base)
+        if base:
+            runner.operations += _exclude_sequences(base)
         if spill := _current_spill.get():
             runner.spill_operations(spill)
 

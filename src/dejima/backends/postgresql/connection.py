@@ -290,6 +290,9 @@ class Connection:
     def is_closed(self) -> bool:
         return self.libpq.status == _BAD_CONNECTION
 
+    def has_unread_results(self) -> bool:
+        return self._unread_sync_count > 0
+
     def change_settings(self, settings: Mapping[str, str]) -> None:
         self.execute_command(*build_settings_call(settings))
         self.settings |= settings

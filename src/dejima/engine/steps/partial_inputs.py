@@ -3,6 +3,8 @@
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from functools import cache, lru_cache, partial
+from itertools import product
+from operator import itemgetter
 from typing import NamedTuple
 
 from msgspec import structs
@@ -18,6 +20,7 @@ from dejima.rules.views.visibility import DELETION, INSERTION, Cell, list_hiding
 from dejima.sql.catalog import Catalog
 
 _WRITER_CACHE_SIZE = 65_536
+_get_view = itemgetter(0)
 
 
 class _StepWrites(NamedTuple):
@@ -47,6 +50,7 @@ class PartialInputAnalysis:
                 self._written_tables[view].add(cell[0])
         self._get_writers = lru_cache(_WRITER_CACHE_SIZE)(self._find_writers)
         self._get_other_row_writers = lru_cache(_WRITER_CACHE_SIZE)(self._find_other_row_writers)
+        self._may_lack_input = lru_cache(_WRITER_CACHE_SIZE)(self._has_other_writers)
         self._catalog = catalog
         self._get_claimed_cells = cache(partial(_list_claimed_cells, catalog=catalog))
         self._get_used_cells = cache(lambda view: self._hiding_cells[view].union(_list_read_cells(view.plan)))
@@ -150,10 +154,24 @@ class PartialInputAnalysis:
             and cell not in self._get_claimed_cells(writer)
         )
 
+    def _has_other_writers(
+        self, sources: tuple[SharedView, ...], targets: tuple[SharedView, ...], writes: _StepWrites | None
+    ) -> bool:
+        """Return False if `_iterate_missing_inputs` yields nothing for these views, whatever their rows."""
+        for source, target in product(sources, targets):
+            writers, siblings = self._get_writers(source, target, writes)
+            if writers or not siblings.isdisjoint(targets):
+                return True
+            if self._get_other_row_writers(source, target, writes is not None):
+                return True
+        return False
+
     def find_awaited_groups(
         self, requests: Sequence[Request], changes: ViewChanges
     ) -> dict[str, tuple[str, ...]] | None:
         """Return `Accepted.awaited_groups` for a step that has the input `requests` and makes `changes`."""
+        if not self._may_lack_input(tuple(map(_get_view, requests)), tuple(changes), None):
+            return None
         source_groups = {source.group for source, _ in requests}
         return _collect_groups(
             (target, writer)
@@ -165,7 +183,10 @@ class PartialInputAnalysis:
         self, requests: Sequence[Request], changes: ViewChanges, operations: Sequence[Operation]
     ) -> dict[str, tuple[str, ...]] | None:
         """Like `find_awaited_groups`, for `Accepted.completing_groups`."""
-        if not any(self._iterate_missing_inputs(requests, changes, _NO_WRITES)):
+        if not (
+            self._may_lack_input(tuple(map(_get_view, requests)), tuple(changes), _NO_WRITES)
+            and any(self._iterate_missing_inputs(requests, changes, _NO_WRITES))
+        ):
             return None
         writes = _summarize_operations(operations, self._catalog)
         return _collect_groups(self._iterate_missing_inputs(requests, changes, writes))

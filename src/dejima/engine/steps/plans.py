@@ -32,8 +32,8 @@ _PAUSE_STEP_COUNT = 64
 _EXACT_TYPES = (ColumnType.INTEGER, ColumnType.TEXT)
 """A shared value of these types equals the stored one."""
 
-_Shape = tuple[tuple[SharedView, tuple[int, ...]], ...]
-"""The view of each request, and the execution rank of each of its changes."""
+_Shape = tuple[tuple[SharedView, tuple[tuple[bool, bool], ...]], ...]
+"""The view of each request, and whether each of its changes is an insertion and a deletion."""
 
 _get_table = itemgetter(0)
 
@@ -145,11 +145,14 @@ class StepPlanner:
         self, requests: Sequence[Request], earlier: Sequence[Operation], *, checks_rules: bool
     ) -> None:
         """Announce the rest of a step that has the operations `earlier`, and now runs `requests`."""
-        shape: list[tuple[SharedView, tuple[int, ...]]] = []
+        shape: list[Any] = []
         for view, changes in requests:
             if len(changes) >= MIN_BATCH_ROW_COUNT or len(shape) == _MAX_REQUEST_COUNT:
                 return
-            shape.append((view, tuple(map(_get_rank, changes))))
+            kinds = []
+            for change in changes:
+                kinds.append((change[2] is None, change[3] is None))
+            shape.append((view, tuple(kinds)))
         if plan := self._get_plan(tuple(shape), frozenset(map(_get_table, earlier)), checks_rules):
             self._announce_calls(plan.bind_calls(requests), plan.record_miss)
 
@@ -158,9 +161,12 @@ class StepPlanner:
     ) -> StepPlan | None:
         """Return None if a step has only one statement, or if results decide which ones it has."""
         written_tables, requests, statement_count = set(earlier_tables), [], 0
-        for view, ranks in shape:
+        for view, kinds in shape:
             putback = view.prepared_putback
-            operations = [(putback.on_delete, putback.on_update, putback.on_insert)[rank] for rank in ranks]
+            operations = [
+                putback.on_insert if is_insertion else putback.on_delete if is_deletion else putback.on_update
+                for is_insertion, is_deletion in kinds
+            ]
             if None in operations or not putback.is_row_wise:
                 return None
             rules = [self._executor.compile_rule(each.sql) for part in operations for each in part or ()]
@@ -168,7 +174,7 @@ class StepPlanner:
             changed_tables = written_tables & view.base_tables
             requests.append(_RequestPlan(bool(changed_tables), targets.isdisjoint(changed_tables)))
             written_tables |= targets
-            statement_count += len(rules) + len(ranks) * bool(changed_tables)
+            statement_count += len(rules) + len(kinds) * bool(changed_tables)
         join_lookups = [
             lookup
             for join in self._joins

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Collection, Container, Sequence
 from dataclasses import dataclass, field
+from operator import itemgetter
 
 from dejima.config.model import ColumnType
 from dejima.engine.amendments.cells import get_key_space
@@ -48,7 +49,7 @@ def run_putbacks(requests: list[Request], executor: SqlExecutor, earlier: Sequen
     omit are taken as its rows without a lookup, so pass None unless `check_net_changes` will verify them.
     """
     is_unchanged = earlier is not None and not earlier
-    changed_tables = set(executor.backend.layouts) if earlier is None else {each[0] for each in earlier}
+    changed_tables = set(executor.backend.layouts if earlier is None else map(itemgetter(0), earlier))
     view, changes = requests[0] if len(requests) == 1 else (None, [])
     if view and len(changes) == 1:
         if changed_tables.isdisjoint(view.base_tables):

@@ -11,7 +11,7 @@ from dejima.engine.amendments.steps import AmendedStepRunner
 from dejima.engine.amendments.versions import has_amendment
 from dejima.engine.backend import Operation, SupportsPipelining
 from dejima.engine.chunks.encoding import MAX_INLINE_BYTES
-from dejima.engine.interface import MISPREDICTED, Accepted, Refused, Step, StepResult
+from dejima.engine.interface import MISPREDICTED, Accepted, Operations, Refused, Step, StepResult
 from dejima.engine.keys.cascaded_rows import (
     check_cascaded_rows,
     check_retained_children,
@@ -152,10 +152,13 @@ class StepRunner:
             if step.replay:
                 if len(step.replay) > row_limit:
                     raise build_row_limit_error(self._max_changed_rows)
-                backend.replay_operations([_decode_operation(*operation) for operation in step.replay])
-            self._list_requests(step.replaced_keys, markers)
-            result.results = self._execute_statements(step, None if step.is_partial else markers)
-            result.replaced_keys = [(view.group, found.copy()) for view, found in markers.items()]
+                backend.replay_operations(_decode_operations(step.replay))
+            if step.replaced_keys:
+                self._list_requests(step.replaced_keys, markers)
+            if step.statements:
+                result.results = self._execute_statements(step, None if step.is_partial else markers)
+            if markers:
+                result.replaced_keys = [(view.group, found.copy()) for view, found in markers.items()]
             backend.run_deferred_triggers()
             result.client_operations = backend.operations[start:]
         if self._uses_origin:
@@ -240,7 +243,8 @@ class StepRunner:
                 changes, [] if rounds else requests[:1] if step.prediction else requests, markers, operations
             )
         add_group_changes(changes, result.changes)
-        result.constrained_groups = self.list_constrained_groups(result.changes)
+        if self._datalog_tables:
+            result.constrained_groups = self.list_constrained_groups(result.changes)
         return result
 
     def list_constrained_groups(self, changes: dict[str, list[RowChange]]) -> tuple[str, ...]:
@@ -452,8 +456,11 @@ def _is_large(operations: list[Operation], changes: ViewChanges, row_limit: int)
     return len(msgpack.encode(operations)) > MAX_INLINE_BYTES
 
 
-def _decode_operation(table: str, old: Sequence[object] | None, new: Sequence[object] | None) -> Operation:
-    return table, None if old is None else tuple(old), None if new is None else tuple(new)
+def _decode_operations(operations: Operations) -> list[Operation]:
+    return [
+        (table, None if old is None else tuple(old), None if new is None else tuple(new))
+        for table, old, new in operations
+    ]
 
 
 def _check_prediction(update: RowUpdate, expected: list[RowChange], changes: ViewChanges) -> None:

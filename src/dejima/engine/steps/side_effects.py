@@ -1,8 +1,9 @@
 """Finds the shared changes that a member's triggers and putbacks add to another member's write."""
 
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cache
+from functools import cache, lru_cache
 from itertools import product
+from operator import itemgetter
 
 from dejima.engine.amendments.cells import get_key_space
 from dejima.engine.amendments.rows import list_differences
@@ -24,12 +25,17 @@ AuthoredChange = tuple[SharedView, str, RowChange]
 _RowCause = tuple[str, tuple[int, ...], Row]
 """An author, the indexes of the columns that it changed, and the key of the row."""
 
+_SHAPE_CACHE_SIZE = 16_384
+_get_view, _get_key = itemgetter(0), itemgetter(1)
+
 
 class SideEffectAnalysis:
     def __init__(self, peer: str, catalog: Catalog, maintainer: ViewMaintainer) -> None:
         self._peer = peer
         self._maintainer = maintainer
         self._get_assigned_cells = cache(self._find_assigned_cells)
+        self._compare_with_sources = lru_cache(_SHAPE_CACHE_SIZE)(self._compare_views)
+        self._get_row_sources = lru_cache(_SHAPE_CACHE_SIZE)(_find_row_sources)
         self._catalog = catalog
         self._get_source_cells = cache(self._find_source_cells)
         self._get_unexplained_cells = cache(self._find_unexplained_cells)
@@ -40,15 +46,15 @@ class SideEffectAnalysis:
         """Return the parts of `changes` that are not the `requests` as another view shows them."""
         effects: SideEffects = {}
         written: set[Cell] = set()
+        sources = tuple(map(_get_view, requests))
         for view, view_changes in changes.items():
             if (view, view_changes) in requests:
                 continue
-            is_input_group = any(source.group == view.group for source, _ in requests)
-            unexplained = frozenset.intersection(
-                *(self._get_unexplained_cells(source, view, is_input_group) for source, _ in requests)
-            )
-            key_space = get_key_space(view)
-            keys = {row[1] for source, rows in requests if get_key_space(source) == key_space for row in rows}
+            unexplained, equal_key_sources = self._compare_with_sources(view, sources)
+            keys = set[Row]()
+            for source, rows in requests:
+                if source in equal_key_sources:
+                    keys.update(map(_get_key, rows))
             other_keys = () if keys else self._find_other_keys(view, requests, operations)
             causes = []
             for _, key, before, after in view_changes:
@@ -62,12 +68,21 @@ class SideEffectAnalysis:
                 _add_causes(effects, view, causes)
         return effects
 
+    def _compare_views(
+        self, view: SharedView, sources: tuple[SharedView, ...]
+    ) -> tuple[frozenset[Cell], set[SharedView]]:
+        """Return the cells of `view` that no input of `sources` sets, and the sources that have its keys."""
+        is_input_group = any(source.group == view.group for source in sources)
+        unexplained = (self._get_unexplained_cells(source, view, is_input_group) for source in sources)
+        equal_key_sources = {source for source in sources if get_key_space(source) == get_key_space(view)}
+        return frozenset.intersection(*unexplained), equal_key_sources
+
     def _find_other_keys(
         self, view: SharedView, requests: Sequence[Request], operations: Sequence[Operation]
     ) -> set[Row]:
         """Return keys of `view` whose base rows no request names, although it writes their table."""
-        sources = {source for source, _ in requests if source.plan.row_tables & view.plan.row_tables}
-        if len(operations) < 2 or not sources or not all(map(_is_projection, (view, *sources))):
+        sources = self._get_row_sources(view, tuple(map(_get_view, requests)))
+        if len(operations) < 2 or not sources:
             return set()
         requested = {(source, row[1]) for source, rows in requests for row in rows}
         return {
@@ -166,6 +181,12 @@ class SideEffectAnalysis:
             elif table in self._catalog.tables:
                 values = zip(self._catalog.tables[table].columns, old, new, strict=False)
                 yield from ((table, column.name) for column, left, right in values if left != right)
+
+
+def _find_row_sources(view: SharedView, sources: tuple[SharedView, ...]) -> set[SharedView]:
+    """Return those of `sources` that show rows of a table of `view`, if they and `view` are projections."""
+    found = {source for source in sources if source.plan.row_tables & view.plan.row_tables}
+    return found if all(map(_is_projection, (view, *found))) else set()
 
 
 def _is_projection(view: SharedView) -> bool:

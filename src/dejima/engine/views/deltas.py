@@ -168,6 +168,8 @@ class ViewMaintainer:
         needs_merge = False
         joined_operations: dict[str, list[Operation]] = {}
         visible = [operation for operation in operations if operation[0] in self._identity_getters]
+        if not visible:
+            return changes
         count = len(visible)
         are_distinct_rows = count < 2 or (count == 2 and visible[0][0] != visible[1][0])
         for operation in visible if are_distinct_rows else self._merge_operations(visible):

@@ -82,7 +82,7 @@ class _Link:
     to_referrer: _Lookup
     referrer_offset: int
     """The index of the referrer's first column in a joined row."""
-    unmatched_rows: list[Row]
+    unmatched_pairs: list[_RowPair]
     """One row of NULLs for a left join, else none."""
 
 
@@ -100,7 +100,7 @@ class KeyJoin:
                 _Lookup(inputs[index], joined.columns, executor),
                 _Lookup(inputs[joined.referrer_index], joined.referrer_columns, executor),
                 sum(len(each.columns) for each in inputs[: joined.referrer_index]),
-                [(None,) * len(inputs[index].columns)] if joined.is_optional else [],
+                [(null_row := (None,) * len(inputs[index].columns), null_row)] if joined.is_optional else [],
             )
             for index, joined in enumerate(join)
             if index
@@ -174,8 +174,8 @@ class KeyJoin:
             extended = []
             for row in joined:
                 key = link.to_referrer.get_values(row[link.referrer_offset :])
-                matches = [pair[state] or () for pair in rows.find_pairs(link.to_table, key, state)]
-                extended += [row + match for match in matches or link.unmatched_rows]
+                for pair in rows.find_pairs(link.to_table, key, state) or link.unmatched_pairs:
+                    extended.append(row + (pair[state] or ()))
             joined = extended
         return joined
 
@@ -198,7 +198,11 @@ class _StepRows:
             return []
         if (pairs := self._results.get((lookup, values))) is None:
             pairs = self._results[lookup, values] = self._read_pairs(lookup, values)
-        return [pair for pair in pairs if (row := pair[state]) and lookup.get_values(row) == values]
+        found = []
+        for pair in pairs:
+            if (row := pair[state]) and lookup.get_values(row) == values:
+                found.append(pair)
+        return found
 
     def _read_pairs(self, lookup: _Lookup, values: Row) -> list[_RowPair]:
         """Return the rows that have `values` in either state. A written unique key is already locked."""
@@ -206,10 +210,12 @@ class _StepRows:
         if written and lookup.is_unique:
             return written
         get_identity = lookup.target.get_identity
-        identities = {get_identity(new) for _, new in written if new}
         rows = self._executor.execute_rule(lookup.sql, dict(zip(lookup.parameter_names, values, strict=True)))
         if not lookup.is_unique:
             self._budget.add_rows(rows * len(_STATES))
+        if not written:
+            return list(zip(rows, rows, strict=True))
+        identities = {get_identity(new) for _, new in written if new}
         return written + [(row, row) for row in rows if get_identity(row) not in identities]
 
     def _get_index(self, lookup: _Lookup) -> dict[Row, list[_RowPair]]:

@@ -10,6 +10,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache, partial
 from graphlib import CycleError, TopologicalSorter
+from itertools import repeat
 from operator import ne
 from typing import Any
 
@@ -197,6 +198,12 @@ class _TableWriter:
         ) AS located WHERE {_IS_LOCATED} AND located."dejima is deleted"{_PRUNING_MARKER}"""
         return self._add_pruning(_check_row_count(sql, "jsonb_array_length($1)"))
 
+    def convert_change(self, old: _Image | None, new: _Image | None) -> list[tuple[str, _Image]]:
+        """Return the SQL and the row of each statement that makes the change."""
+        if old and new and (sql := self.get_update_sql(tuple(map(ne, old, new)))):
+            return [(sql, (*old, *new))]
+        return [*([(self.delete_sql, old)] if old else ()), *([(self.insert_sql, new)] if new else ())]
+
     def encode_rows(self, rows: list[_Image]) -> list[bytes]:
         """Return one parameter, or several if `rows` could exceed the size limit of jsonb."""
         if self._floats:  # JSON has no infinity, and jsonb no negative zero.
@@ -209,12 +216,12 @@ class _TableWriter:
         return self.encode_rows(rows[:middle]) + self.encode_rows(rows[middle:])
 
     def list_statements(self, rows_by_sql: Mapping[str, list[_Image]]) -> list[ReplayStatement]:
-        statements = []
+        statements: list[ReplayStatement] = []
         for sql, rows in rows_by_sql.items():
             is_sliced = self._is_sliced and sql != self.insert_sql
             step = _MAX_PRUNED_ROW_COUNT if is_sliced else len(rows) or 1
             for start in range(0, len(rows), step):
-                statements += [(sql, part) for part in self.encode_rows(rows[start : start + step])]
+                statements += zip(repeat(sql), self.encode_rows(rows[start : start + step]))
         return statements
 
 
@@ -264,6 +271,11 @@ class _TablePlanner:
         self._writers = {is_single: _TableWriter(table, is_single=is_single) for is_single in (False, True)}
 
     def add_statements(self, operations: Sequence[Any], statements: list[ReplayStatement]) -> None:
+        if len(operations) == 1:
+            writer = self._writers[True]
+            for sql, row in writer.convert_change(*operations[0][1:]):
+                statements.append((sql, writer.encode_rows([row])[0]))
+            return
         changes: list[list[Any]] = []
         live_changes: dict[object, list[Any]] = {}
         for _, old, new in operations:
@@ -290,13 +302,8 @@ class _TablePlanner:
         writer = self._writers[len(changes) <= self._max_single_row_count]
         rows_by_sql: dict[str, list[_Image]] = {writer.delete_sql: []}
         for old, new in changes:
-            if old and new and (sql := writer.get_update_sql(tuple(map(ne, old, new)))):
-                rows_by_sql.setdefault(sql, []).append((*old, *new))
-                continue
-            if old:
-                rows_by_sql[writer.delete_sql].append(old)
-            if new:
-                rows_by_sql.setdefault(writer.insert_sql, []).append(new)
+            for sql, row in writer.convert_change(old, new):
+                rows_by_sql.setdefault(sql, []).append(row)
         statements += writer.list_statements(rows_by_sql)
 
 

@@ -12,7 +12,6 @@ import re
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, suppress
-from functools import cache
 from typing import Any
 
 from dejima.backends.postgresql.catalog.queries import OWN_SCHEMA
@@ -199,7 +198,7 @@ class SequenceTracker:
         """Add the operations on `SEQUENCE_TABLE` to each result that changes rows."""
         logged_operations: list[Operation] | None = None if self.logged_names else []
         skipped_keys: list[Any] = []
-        pending_operations = [(SEQUENCE_TABLE, None, each) for each in self.pending_values.items()]
+        pending_values = self.pending_values
         for step, result in pairs:
             if not isinstance(result, Accepted) or step.is_partial or step.is_probe:
                 continue
@@ -212,22 +211,22 @@ class SequenceTracker:
             if logged_operations is None:
                 with use_connection() as connection:
                     logged_operations = self._read_operations(connection.fetch_rows, self.logged_names)
-            skips = (
-                self._skip_incoming_keys(result.operations[len(result.client_operations) :], use_connection)
-                if step.incoming and self._tables
-                else []
-            )
-            if names := self._list_advanced_sequences(result.operations):
+            skips = []
+            if step.incoming and self._tables:
+                putback_operations = result.operations[len(result.client_operations) :]
+                skips = self._skip_incoming_keys(putback_operations, use_connection)
+            if self._key_queries and (names := self._list_advanced_sequences(result.operations)):
                 with suppress(ServerError), use_connection() as connection:  # A session may lock the table.
                     keys = {name: connection.fetch_rows(self._key_queries[name][1], name) for name in names}
                     skips += [(SEQUENCE_TABLE, None, (name, key)) for name, [(key, _)] in keys.items() if key]
-            skipped_keys += [new for _, _, new in skips]
-            result.operations = result.operations + logged_operations + skips
+            if skips or logged_operations:
+                skipped_keys += [new for _, _, new in skips]
+                result.operations = result.operations + logged_operations + skips
             self.record_values(result.operations)
-            if pending_operations and len(result.operations) + len(pending_operations) <= max_changed_rows:
+            if pending_values and len(result.operations) + len(pending_values) <= max_changed_rows:
                 # They are not recorded, or a reconnection would restore them over a later `setval`.
-                result.operations += pending_operations
-                pending_operations = []
+                pending_operations = [(SEQUENCE_TABLE, None, each) for each in pending_values.items()]
+                result.operations, pending_values = result.operations + pending_operations, {}
         if skipped_keys:
             with use_connection() as connection:
                 self._advance_to_values(connection, skipped_keys)
@@ -236,7 +235,7 @@ class SequenceTracker:
         """Return the sequences for which a search is due after `operations`, and count it as done."""
         values = {
             name: new[value_index]
-            for table_name, old, new in (operations if self._key_queries else ())
+            for table_name, old, new in operations
             if old is None
             for name, _, value_index in self._key_columns.get(table_name, ())
             if name in self._key_queries
@@ -293,33 +292,31 @@ class SequenceTracker:
         self, operations: Iterable[Any], use_connection: Callable[[], AbstractContextManager[Connection]]
     ) -> list[Operation]:
         """Return operations that move sequences past keys that putbacks have inserted just ahead of them."""
-
-        @cache
-        def read_position(name: str) -> int:
-            oid, step = self._oids[name], self._generated_values[name].step
-            sql = (
-                _POSITION_SQL
-                if name in self._readable_names
-                else f"coalesce(pg_sequence_last_value({oid}), nextval({oid}))"
-            )
-            with use_connection() as connection:
-                [(current_name,)] = connection.fetch_rows("SELECT $1::oid::regclass::text", oid)
-                return int(connection.fetch_rows(f"SELECT {sql.format(name=current_name, step=step)}")[0][0])
-
-        candidates = sorted(
-            (name, new[key_index], read_position(name) if new[value_index] is None else new[value_index])
-            for table_name, old, new in operations
-            if old is None
-            for name, key_index, value_index in self._key_columns.get(table_name, ())
-            if type(new[key_index]) is int and new[key_index] != new[value_index]
-        )
+        candidates = []
+        positions: dict[str, int] = {}
+        for table_name, old, new in operations:
+            for name, key_index, value_index in self._key_columns.get(table_name, ()) if old is None else ():
+                if type(key := new[key_index]) is int and key != (value := new[value_index]):
+                    if value is None and name not in positions:
+                        with use_connection() as connection:
+                            positions[name] = self._read_position(name, connection)
+                    candidates.append((name, key, positions[name] if value is None else value))
+        if not candidates:
+            return []
         last_values: dict[str, int] = {}
-        for name, key, last_value in candidates:
+        for name, key, last_value in sorted(candidates):
             values = self._generated_values[name]
             first_value = max(last_value, last_values.get(name, last_value)) + values.step
             if key in range(first_value, values.stop, values.step)[:_MAX_SKIPPED_VALUE_COUNT]:
                 last_values[name] = key
         return [(SEQUENCE_TABLE, None, item) for item in last_values.items()]
+
+    def _read_position(self, name: str, connection: Connection) -> int:
+        oid, step = self._oids[name], self._generated_values[name].step
+        is_readable = name in self._readable_names
+        sql = _POSITION_SQL if is_readable else f"coalesce(pg_sequence_last_value({oid}), nextval({oid}))"
+        [(current_name,)] = connection.fetch_rows("SELECT $1::oid::regclass::text", oid)
+        return int(connection.fetch_rows(f"SELECT {sql.format(name=current_name, step=step)}")[0][0])
 
     def _list_drawn_sequences(self, sql: str) -> Collection[str]:
         """Return the sequences that `sql` names, or all of them if it computes the argument of `nextval`."""
@@ -404,7 +401,7 @@ class SequenceTracker:
                 pairs.append(new)
             elif old is None and (table := self._tables.get(table_name)):
                 pairs += zip(table.sequences, new[len(table.columns) :], strict=False)
-        return [pair for pair in pairs if pair[1] is not None]
+        return pairs and [pair for pair in pairs if pair[1] is not None]
 
     def record_values(self, operations: Iterable[Any]) -> None:
         """Remember the sequence values of `operations` for `advance_sequences`."""
@@ -437,7 +434,8 @@ class SequenceTracker:
 
         So a server that has `position` has lost none of them, and a lower value is due to `setval`.
         """
-        self._values_by_position = [each for each in self._values_by_position if each[0] > stored_position]
+        if recorded := self._values_by_position:
+            self._values_by_position = [each for each in recorded if each[0] > stored_position]
         if self._value_ranges and position > stored_position:
             self._values_by_position.append((position, self._list_recorded_values()))
             self._value_ranges = {

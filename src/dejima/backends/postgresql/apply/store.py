@@ -2,6 +2,7 @@
 
 import logging
 import secrets
+from binascii import b2a_hex
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, nullcontext, suppress
 from functools import partial
@@ -107,9 +108,12 @@ def _digest_key(idempotency_key: str) -> bytes:
 
 
 def _group_operations(commits: Sequence[Commit]) -> Iterable[Operations]:
-    if any(commit.chunks for commit in commits):
-        return (operations for commit in commits for operations in iterate_operations(commit))
-    return [[operation for commit in commits for operation in commit.operations]]
+    operations = []
+    for commit in commits:
+        if commit.chunks:
+            return (part for each in commits for part in iterate_operations(each))
+        operations += commit.operations
+    return [operations]
 
 
 class PostgresqlStore:
@@ -166,15 +170,17 @@ class PostgresqlStore:
 
         If it returns False, that transaction may or may not have committed, and the operations are replayed.
         """
-        prepared_ids = self.prepared.transaction_ids
-        is_prepared = any(commit.is_prepared or commit.transaction_id in prepared_ids for commit in commits)
+        prepared_ids, is_prepared, results = self.prepared.transaction_ids, False, {}
+        for commit in commits:
+            is_prepared |= commit.is_prepared or commit.transaction_id in prepared_ids
+            for key, result in commit.results:
+                results[_digest_key(key)] = result
         if is_prepared and len(commits) > 1:
             return self._apply_separately(commits, position, now)
         for operations in _group_operations(commits) if self.is_recovering else ():
             self.reserve_keys(operations)
         self.sequences.begin_apply(self._state.position, position)
         self.sequences.remove_pending_values(commits)
-        results = {_digest_key(key): result for commit in commits for key, result in commit.results}
         for digest in results:
             self.key_filter.add_digest(digest)
         self._expiry.record_results(len(results), now)
@@ -188,7 +194,8 @@ class PostgresqlStore:
             return
         replay: list[Statement] = []
         for operations in _group_operations(commits):
-            replay += [(sql, [rows]) for sql, rows in self.replayer.list_statements(operations)]
+            for sql, rows in self.replayer.list_statements(operations):
+                replay.append((sql, [rows]))
             if self.is_recovering:
                 replay += [(new[0], ()) for table, _, new in operations if table == INDEX_TABLE]
             waiting.yield_if_due()
@@ -265,7 +272,8 @@ class PostgresqlStore:
         """Return the statement that stores `position` and the feed entry, and the resulting state."""
         feed, byte_count = encode_batch(commits)
         state = _StoredState(self._state.identity, position, now, self._state.end_offset + byte_count)
-        statement = _bind_values(_INSERT_BATCH_SQL if commits else _INSERT_POSITION_SQL, *state[1:], feed)
+        arguments = b"%d" % position, b"%r" % now, b"%d" % state.end_offset, b"\\x" + b2a_hex(feed)
+        statement = _INSERT_BATCH_SQL if commits else _INSERT_POSITION_SQL, arguments
         return statement, state if commits or position > self._state.position else self._state
 
     def _store_state(self, try_commit: Callable[[], StorageError | None], state: _StoredState) -> None:

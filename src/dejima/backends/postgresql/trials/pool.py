@@ -125,7 +125,7 @@ class RunnerPool:
 
     def _wait_for_rollback(self, runner: TrialRunner) -> None:
         """Keep a trial from meeting the row locks of its predecessor on the other kind of connection."""
-        if runner.connection.is_closed():
+        if not runner.connection.has_unread_results():
             return
         self._used_runners.add(runner)
         try:
@@ -145,10 +145,11 @@ class RunnerPool:
 
     def run_sentinel(self, min_time: float) -> None:
         """Make `monitor` notice every change before `min_time`. A finished trial may already have."""
-        unused = (runner for runner in self.runners if runner not in self._used_runners)
-        if not any(runner.transaction.begin_time > min_time for runner in unused):
-            with self.use_connection() as connection:
-                connection.fetch_rows(self.monitor.sentinel_sql)
+        for runner in self.runners:
+            if runner.transaction.begin_time > min_time and runner not in self._used_runners:
+                return
+        with self.use_connection() as connection:
+            connection.fetch_rows(self.monitor.sentinel_sql)
 
     def _build_lock_sql(self, tables: frozenset[str]) -> str:
         names = ", ".join(f"ONLY {self._schema.tables[name].sql_name}" for name in sorted(tables))

@@ -63,12 +63,18 @@ class RowCache:
 
     def select_operations(self, commits: Sequence[Commit]) -> Operations | None:
         """Return the operations of `commits` on cached tables, or None if some are compressed."""
-        if any(commit.chunks for commit in commits):
-            return None
-        return [each for commit in commits for each in commit.operations if each[0] in self._tables]
+        operations = []
+        for commit in commits:
+            if commit.chunks:
+                return None
+            for operation in commit.operations:
+                if operation[0] in self._tables:
+                    operations.append(operation)
+        return operations
 
     def add_committed_operations(self, operations: Operations | None) -> None:
         """`operations` is a result of `select_operations`."""
-        self.add_operations(operations or (), self.images)
+        if operations:
+            self.add_operations(operations, self.images)
         if operations is None or len(self.images) > _MAX_ROW_COUNT:
             self.images = {}
