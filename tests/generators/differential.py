@@ -2,7 +2,8 @@
 
 Peer `a` has a random schema and shares random views of it with `b`, which stores each in a table. `b` also
 writes one of them. The plain database has the schema of `a`, and recomputes each view after each transaction.
-Each seed then runs the large writes, claims and key updates of `bulk_writes`.
+Each seed then runs the large writes, claims and key updates of `bulk_writes`, and the
+batches of `step_plans`.
 """
 
 import base64
@@ -24,6 +25,7 @@ import psycopg
 from dejima.backends.connect import open_database
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
 from dejima.errors import ConfigurationError
+from tests.generators import step_plans
 from tests.generators.bulk_writes import ChainComparison
 from tests.generators.random_sql import (
     CANONICAL_VALUES,
@@ -369,6 +371,10 @@ def run_case(case):
     chain = ChainComparison(case)
     for _ in range(chain.step_count):
         chain.compare_step()
+    case.cleanup.close()
+    plans = step_plans.PlanComparison(case)
+    for _ in range(step_plans.BATCH_COUNT):
+        plans.compare_batch()
 
 
 if __name__ == "__main__":
