@@ -16,6 +16,7 @@ PARTNER_SCHEMA = "CREATE TABLE ride (app TEXT, id INTEGER, fare INTEGER, PRIMARY
 SCHEMA_QUERY = """
 SELECT concat_ws(' ', table_name, column_name, udt_name, character_maximum_length, is_nullable,
     column_default) FROM information_schema.columns WHERE table_schema = 'public'
+    AND table_name <> 'dejima_absent_member'
 UNION SELECT indexdef FROM pg_indexes WHERE schemaname = 'public'
 UNION SELECT conname || pg_get_constraintdef(oid) FROM pg_constraint
 WHERE connamespace = 'public'::regnamespace AND contype <> 't' ORDER BY 1"""

@@ -74,7 +74,7 @@ def test_protocol_tables_are_inaccessible(cluster, postgresql_peers):
         FROM pg_tables WHERE schemaname = 'dejima_internal'"""
         if postgresql_peers
         else """SELECT name, 'main."' || upper(name) || '"'
-        FROM sqlite_schema WHERE type = 'table' AND name != 'item'"""
+        FROM sqlite_schema WHERE type = 'table' AND name NOT IN ('item', 'dejima_absent_member')"""
     )
     tables = cluster.query_database("a", names_sql)
     assert tables
