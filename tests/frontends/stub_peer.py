@@ -193,6 +193,9 @@ class StubPeer:
     def is_ready(self):
         return self.status.state == "ready"
 
+    async def probe_nodes(self):
+        pass
+
     def get_status(self):
         return self.status
 

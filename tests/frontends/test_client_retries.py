@@ -6,7 +6,7 @@ import pytest
 
 from dejima import client as api
 from dejima.client.operations import POOL_SIZE
-from dejima.model.transactions import Status
+from dejima.model.transactions import Outcome, Status
 from dejima.tools.ports import allocate_ports
 from tests.frontends.stub_peer import WRITE_TOKEN, create_refusal
 
@@ -23,6 +23,20 @@ from tests.frontends.stub_peer import WRITE_TOKEN, create_refusal
 def test_refusal_before_the_lookup_of_a_given_key_is_no_outcome(peer, code, key, error_type):
     peer.outcomes.extend([create_refusal(Status.UNAVAILABLE, code)] * 100)
     with api.Client(peer.url, WRITE_TOKEN, timeout_seconds=0.3) as client, pytest.raises(error_type):
+        client.execute_statement("UPDATE cab", idempotency_key=key)
+
+
+@pytest.mark.parametrize(
+    ("earlier_outcomes", "key", "error_type"),
+    [
+        ([], None, api.UnavailableError),
+        ([], "key", api.PendingError),
+        ([Outcome(Status.PENDING)], None, api.PendingError),
+    ],
+)
+def test_unknown_key_history_is_a_refusal_only_for_a_fresh_key(peer, earlier_outcomes, key, error_type):
+    peer.outcomes.extend(earlier_outcomes + [create_refusal(Status.PENDING, "key_history_unknown")] * 100)
+    with api.Client(peer.url, WRITE_TOKEN, timeout_seconds=1) as client, pytest.raises(error_type):
         client.execute_statement("UPDATE cab", idempotency_key=key)
 
 

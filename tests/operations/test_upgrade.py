@@ -144,6 +144,8 @@ def test_data_of_the_release_opens_after_a_kill(run_release, request, database, 
     cluster.start_node("a")
     data.check_replica()
     assert "database_restored" not in [entry["event"] for entry in cluster.read_log("a")]
+    for name in "ab":
+        assert cluster.query_rows(name, "SELECT * FROM dejima_absent_member WHERE reason = 'evicted'") == []
 
 
 @pytest.mark.parametrize("run_release", FIRST_CURSORS, indirect=True)

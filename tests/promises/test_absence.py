@@ -1,9 +1,15 @@
 """Bookings go on while a fleet is stopped or evicted. App a books at d, whose fleets are f and g."""
 
+import shutil
+import time
+from pathlib import Path
+
 import psycopg
 import pytest
 
-from tests.support.alliances import ON_MIXED_DATABASES, AllianceBuilder
+from dejima.errors import DejimaError
+from dejima.server.service import MAX_PROBE_WAIT_SECONDS, PROBE_INTERVAL_SECONDS
+from tests.support.alliances import ON_MIXED_DATABASES, AllianceBuilder, create_item_alliance
 from tests.support.clusters import run_command, wait_until
 
 RIDES = "CREATE TABLE ride (id INTEGER PRIMARY KEY, value BIGINT);"
@@ -88,3 +94,99 @@ def test_check_refuses_a_view_of_absent_members(tmp_path):
     result = run_command("check", alliance.write_directory(tmp_path))
     assert result.returncode == 1
     assert "the view reads dejima_absent_member" in result.stdout + result.stderr
+
+
+def evict_member(cluster, alliance, name):
+    groups = {key for key, group in alliance.document["groups"].items() if name in group["members"]}
+    del alliance.document["peers"][name], alliance.peers[name]
+    for group in groups:
+        del alliance.document["groups"][group]
+    for peer in alliance.peers.values():
+        peer["shares"] = [share for share in peer["shares"] if share["group"] not in groups]
+    result = run_command("reconfigure", alliance.write_directory(cluster.directory))
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+@ON_MIXED_DATABASES
+def test_vehicle_of_an_evicted_fleet_is_not_booked_until_it_is_released(start_alliance):
+    cluster = start_alliance(alliance := create_alliance(ANY_VEHICLE))
+    cluster.kill_node("f")
+    evict_member(cluster, alliance, "f")
+    assert [book_ride(cluster, ride_id)["status"] for ride_id in (1, 2, 3)] == ["committed"] * 3
+    assert book_ride(cluster, 4)["error"]["code"] == "member_evicted"
+    assert list_booked_fleets(cluster) == ["g"] * 3
+    assert cluster.query_rows("d", ABSENT_MEMBERS) == [("f", "evicted")]
+    status = run_command("status", cluster.directory)
+    assert (status.returncode, "dejima group release" in status.stdout) == (0, True), status.stdout
+
+    migration_file = cluster.directory / "peers/d/migration.sql"
+    migration_file.write_text("DELETE FROM vehicle WHERE fleet = 'f'")
+    assert "dejima group release" in run_command("reconfigure", cluster.directory).stderr
+    migration_file.unlink()
+    assert run_command("reconfigure", cluster.directory).returncode == 0
+
+    assert (
+        "the groups that have some are: df"
+        in run_command("group", "release", cluster.directory, "d", "dg").stderr
+    )
+    cluster.commit_transaction("d", "DELETE FROM vehicle WHERE id < 200")
+    assert run_command("group", "release", cluster.directory, "d", "df").returncode == 0
+    assert book_ride(cluster, 4)["status"] == "committed"
+    wait_until(lambda: cluster.query_rows("d", ABSENT_MEMBERS) == [])
+    cluster.assert_copies_equal()
+
+
+def test_first_status_after_a_silence_names_the_member(start_alliance):
+    cluster = start_alliance(create_item_alliance("ab"))
+    cluster.pause_node("b")
+    time.sleep(PROBE_INTERVAL_SECONDS)
+    deadline = time.monotonic() + MAX_PROBE_WAIT_SECONDS  # A starved peer counts no ticks until then.
+    assert "b" in cluster.get_status("a")["silent_nodes"] or time.monotonic() > deadline
+    wait_until(lambda: cluster.get_status("a")["silent_nodes"] == ["b"])
+    assert 'dejima_node_reachable{node="b"} 0.0' in cluster.send_request("a", "GET", "/metrics").text
+    cluster.resume_node("b")
+    wait_until(lambda: not cluster.get_status("a")["silent_nodes"])
+
+
+@pytest.mark.parametrize("remedy", ["resynchronize", "evict"])
+def test_status_lists_a_pending_write_until_its_fenced_member_is_dealt_with(start_alliance, remedy):
+    alliance = create_item_alliance("ab", "ac")
+    alliance.peers["c"]["mirror"] = "none"
+    cluster = start_alliance(alliance)
+    cluster.commit_transaction("c", "UPDATE item SET value = 1")
+
+    def submit_write(timeout_ms=500):
+        sql = "UPDATE item SET value = value + 1 WHERE id = 1"
+        return cluster.submit_transaction("a", sql, idempotency_key="key", timeout_ms=timeout_ms)["status"]
+
+    for witness in cluster.manifest.witnesses:
+        cluster.pause_node(witness)
+    wait_until(lambda: submit_write() == "pending")
+    cluster.kill_node("c")
+    for witness in cluster.manifest.witnesses:
+        cluster.resume_node(witness)
+    entry = cluster.manifest.peers["c"]
+    shutil.rmtree(entry.data_directory)
+    for file in (path := Path(entry.database_url.removeprefix("sqlite:///"))).parent.glob(f"{path.name}*"):
+        file.unlink()
+    with pytest.raises(DejimaError, match="c is fenced"):
+        cluster.start_node("c")
+
+    wait_until(
+        lambda: [each["awaited_members"] for each in cluster.get_status("a")["pending_commits"]] == [["c"]]
+    )
+    assert submit_write() == "pending"
+    assert cluster.query_rows("b", "SELECT value FROM item WHERE id = 1") == [(2,)]
+    assert "because c has not confirmed them" in run_command("status", cluster.directory).stdout
+    assert "dejima_pending_commits 1.0" in cluster.send_request("a", "GET", "/metrics").text
+
+    cluster.stop_node("c")
+    if remedy == "evict":
+        evict_member(cluster, alliance, "c")
+    else:
+        assert run_command("peer", "resynchronize", cluster.directory, "c").returncode == 0
+        cluster.start_node("c")
+    wait_until(lambda: submit_write() == "committed")
+    assert cluster.get_status("a")["pending_commits"] == []
+    assert cluster.query_rows("a", "SELECT value FROM item WHERE id = 1") == [(2,)]
+    cluster.assert_copies_equal()

@@ -1,11 +1,17 @@
 """Claims avoid the rows of absent members. App a books at dispatcher d, whose fleets are f and g."""
 
+from unittest.mock import patch
+
 import pytest
+from msgspec.structs import replace
 
 from dejima.config.model import RejectRule, Share
 from dejima.model.transactions import Status
 from dejima.protocol.membership.absence import MAX_RETRY_COUNT
+from dejima.protocol.membership.plan import Files
 from dejima.protocol.messages import Ping
+from dejima.verification.simulation.disk_faults import DiskFaults
+from dejima.verification.simulation.faults import FaultInjector
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 ANY_VEHICLE = "LIMIT 1 FOR UPDATE SKIP LOCKED"
@@ -138,6 +144,31 @@ def test_rows_that_no_view_identifies_are_skipped_one_by_one(options, absent, fa
     assert scenario.get_counter("absence_retries") == retry_count
 
 
+@pytest.mark.parametrize("clause", [ANY_VEHICLE, FIRST_PRESENT_VEHICLE], ids=["skip_locked", "ordered"])
+def test_each_booking_has_one_vehicle_under_random_faults(clause, seeds=range(12)):
+    retry_count = 0
+    for seed in seeds:
+        scenario = create_scenario(clause, 40, 80, distant_view=f"{VIEW} vehicle", seed=seed)
+        with patch.object(DiskFaults, "roll_back_peer", DiskFaults.restore_peer_database):
+            faults = FaultInjector(scenario.cluster)
+        faults.schedule_faults(2)
+        if seed % 2:
+            scenario.nodes["f"].crash()
+        for _ in range(40):
+            submit_booking(scenario)
+            scenario.run_for(0.05)
+        faults.heal_cluster()
+        scenario.heal_and_check()
+        outcomes = [each.replies[-1].outcome for each in scenario.clients.transactions.values()]
+        ride_ids = [(n,) for n, outcome in enumerate(outcomes, 1) if outcome.status is Status.COMMITTED]
+        assert scenario.select_rows("d", "SELECT value FROM vehicle WHERE value > 0 ORDER BY 1") == ride_ids
+        codes = {outcome.error.code for outcome in outcomes if outcome.status is Status.REJECTED}
+        assert codes <= ({"rule_rejected"} if clause == FIRST_PRESENT_VEHICLE else set())
+        assert list_absent_members(scenario) == []
+        retry_count += sum(peer.sum_counters()["absence_retries"] for peer in scenario.cluster.peers.values())
+    assert retry_count
+
+
 def test_write_is_unavailable_if_only_skipped_rows_remain():
     scenario = create_scenario(ANY_VEHICLE, first_count=1, second_count=1)
     scenario.nodes["f"].crash()
@@ -191,3 +222,90 @@ def test_restart_clears_the_rows_of_members_that_are_back():
     scenario.cluster.start_processes()
     scenario.run_for(1)
     assert list_absent_members(scenario) == []
+
+
+def evict_member(scenario, name):
+    """Install files without `name` and its groups of two at every other peer."""
+    scenario.nodes[name].crash()
+    for peer in scenario.cluster.peers.values():
+        if peer.name != name:
+            alliance, config = peer.database.storage.files
+            groups = {key: group for key, group in alliance.groups.items() if name not in group.members}
+            peers = {key: value for key, value in alliance.peers.items() if key != name}
+            shares = tuple(share for share in config.shares if share.group in groups)
+            files = Files(replace(alliance, peers=peers, groups=groups), replace(config, shares=shares))
+            peer.database.storage.files = files
+            peer.call_node(lambda node, _, files=files: node.reconfiguration.reload_files(files))
+    scenario.run_for(2)
+
+
+def release_group(scenario, name):
+    causes = []
+    scenario.nodes["d"].call_node(lambda node, _: node.reconfiguration.release_group(name, causes.append))
+    scenario.wait_until(lambda: causes)
+    return causes[0]
+
+
+def run_write(scenario, origin, sql):
+    transaction = scenario.submit_transaction(origin, SqlAction(sql))
+    scenario.wait_for_status(transaction)
+    outcome = transaction.replies[-1].outcome
+    return outcome.error.code if outcome.error else "committed"
+
+
+@pytest.mark.parametrize("clause", [ANY_VEHICLE, FIRST_PRESENT_VEHICLE], ids=["skip_locked", "ordered"])
+def test_vehicle_of_an_evicted_fleet_is_not_booked_until_it_is_released(clause):
+    scenario = create_scenario(clause, first_count=100, second_count=2)
+    evict_member(scenario, "f")
+    assert book_ride(scenario) is Status.COMMITTED
+    scenario.restart_node("d")
+    scenario.run_for(40)
+    assert book_ride(scenario) is Status.COMMITTED
+    expected_code = "member_evicted" if clause == ANY_VEHICLE else "rule_rejected"
+    assert run_write(scenario, "a", "INSERT INTO ride VALUES (99, 0)") == expected_code
+    assert count_bookings(scenario) == {"g": 2}
+    assert list_absent_members(scenario) == [("f", "evicted")]
+    status = scenario.nodes["d"].get_status()
+    assert (status.unreleased_groups, status.unreachable_nodes) == ({"df": ("f",)}, [])
+    assert run_write(scenario, "d", "DELETE FROM vehicle WHERE id < 99") == "committed"
+
+    assert "the groups that have some are: df" in release_group(scenario, "dg")
+    assert release_group(scenario, "df") == release_group(scenario, "df") == ""
+    scenario.restart_node("d")
+    scenario.run_for(1)
+    assert list_absent_members(scenario) == []
+    assert book_ride(scenario) is Status.COMMITTED
+    assert count_bookings(scenario) == {"f": 1, "g": 2}
+
+
+def test_eviction_leaves_the_rows_of_remaining_groups_writable():
+    """Rides below 10 are those of f. Every member sees the counter in ride 100."""
+    schema = RIDES + "INSERT INTO ride VALUES (1, 0), (100, 0);"
+    share = Share("df", "entry", f"{VIEW} ride WHERE id < 10 OR id = 100")
+    scenario = create_rule_scenario(
+        a=(schema, Share("ad", "entry", f"{VIEW} ride")),
+        d=(schema, Share("ad", "entry", f"{VIEW} ride"), share),
+        f=(schema, share),
+    )
+    evict_member(scenario, "f")
+    assert run_write(scenario, "a", "UPDATE ride SET value = 1") == "committed"
+    assert run_write(scenario, "a", "INSERT INTO ride VALUES (20, 0)") == "committed"
+    assert run_write(scenario, "a", "INSERT INTO ride VALUES (2, 0)") == "member_evicted"
+    assert run_write(scenario, "a", "DELETE FROM ride WHERE id = 1") == "committed"
+    assert scenario.select_rows("d", "SELECT id FROM ride") == [(20,), (100,)]
+
+
+def test_status_follows_a_member_outside_the_groups_of_the_origin():
+    scenario = create_scenario(FIRST_VEHICLE)
+    scenario.nodes["f"].crash()
+    book_ride(scenario)
+    scenario.run_for(40)
+    assert book_ride(scenario) is Status.UNAVAILABLE  # Only the dispatcher has pinged the fleet.
+    scenario.nodes["a"].call_node(lambda node, now: node.probe_neighbors(now))
+    scenario.run_for(1)
+    assert scenario.nodes["a"].get_status().unreachable_nodes == ["f"]
+    scenario.run_for(90)
+    assert scenario.nodes["a"].get_status().unreachable_nodes == ["f"]
+    scenario.nodes["f"].start()
+    scenario.run_for(1)
+    assert scenario.nodes["a"].get_status().unreachable_nodes == []

@@ -15,6 +15,7 @@ from dejima.cli import (
     demo,
     diff,
     explain,
+    group,
     history,
     init,
     maintenance,
@@ -50,6 +51,7 @@ app.command("explain")(explain.explain_peer)
 app.add_typer(cluster.app, name="cluster")
 app.command("reconfigure")(reconfigure.reconfigure_nodes)
 app.add_typer(alliance.app, name="alliance")
+app.add_typer(group.app, name="group")
 app.command("verify")(verify.verify_alliance)
 app.command("diff")(diff.list_differences)
 app.add_typer(nodes.peer_app, name="peer")

@@ -47,7 +47,13 @@ UNSENT_REQUEST_ERRORS = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTim
 UNPROCESSED_CODES = frozenset(
     (
         *("buffers_full", "connection_failed", "draining", "not_primary", "not_ready"),
-        *("read_only_token", "too_many_connections", "too_many_queries", "unauthorized"),
+        *(
+            "key_history_unknown",
+            "read_only_token",
+            "too_many_connections",
+            "too_many_queries",
+            "unauthorized",
+        ),
     )
 )
 """The refusals that precede the lookup of an idempotency key."""
@@ -317,6 +323,8 @@ def _decode_error(content: bytes) -> Exception:
 def _parse_outcome(response: httpx.Response, idempotency_key: str) -> TransactionResult:
     if response.status_code == 202:
         if error := response.json().get("error"):
+            if error["code"] == "key_history_unknown":  # Only an earlier request can have committed.
+                raise errors.UnavailableError(error["code"], error["message"], error["peer"])
             raise errors.PendingError(idempotency_key, error["message"])
         raise errors.PendingError(idempotency_key)
     check_response(response)

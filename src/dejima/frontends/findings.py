@@ -4,11 +4,12 @@ import time
 from collections.abc import Iterator
 from datetime import UTC, datetime
 
-from dejima.protocol.interface import PeerStatus
+from dejima.protocol.interface import PeerStatus, PendingCommit
 from dejima.runtime.tls import EXPIRY_NOTICE_SECONDS
 
 MIN_REPORTED_VOTE_AGE_SECONDS = 1.0
 """Younger undecided votes are ordinary commits in progress."""
+MAX_LISTED_COMMITS = 5
 MAX_LISTED_HOT_KEYS = 5
 """Per queue host. Every row that a contended batch writes counts as hot, so there may be thousands."""
 
@@ -32,6 +33,24 @@ def list_problems(peer: str, status: PeerStatus) -> Iterator[str]:
     for transaction_id, coordinator, age in status.undecided_attempts:
         if age >= MIN_REPORTED_VOTE_AGE_SECONDS:
             yield f"{peer}: {transaction_id} has waited {age:.1f} s for the decision of {coordinator}"
+    for node in status.silent_nodes:
+        yield f"{peer}: {node} has answered no ping for a second or more"
+    yield from _describe_pending_commits(peer, status.pending_commits)
+
+
+def _describe_pending_commits(peer: str, commits: list[PendingCommit]) -> Iterator[str]:
+    commits_by_member: dict[str, list[PendingCommit]] = {}
+    for commit in sorted(commits, key=lambda each: -each.age_seconds):
+        for member in commit.awaited_members:
+            commits_by_member.setdefault(member, []).append(commit)
+    for member, awaiting in commits_by_member.items():
+        ids = ", ".join(each.transaction_id for each in awaiting[:MAX_LISTED_COMMITS])
+        others = f" and {len(awaiting) - MAX_LISTED_COMMITS} more" * (len(awaiting) > MAX_LISTED_COMMITS)
+        yield (
+            f"{peer}: the writes of {ids}{others} are committed, but have been pending for up to "
+            f"{awaiting[0].age_seconds:.0f} s, because {member} has not confirmed them. Start it. "
+            "If it is fenced, run `dejima peer resynchronize` there, or evict it."
+        )
 
 
 def list_notices(peer: str, status: PeerStatus) -> Iterator[str]:
@@ -42,6 +61,11 @@ def list_notices(peer: str, status: PeerStatus) -> Iterator[str]:
     if status.configured_protocol_level > status.protocol_level:
         level = status.configured_protocol_level
         yield f"{peer}: protocol_level={level} of its alliance.toml awaits `dejima alliance publish`"
+    for group, members in status.unreleased_groups.items():
+        yield (
+            f"{peer}: other members cannot change the rows of group {group}, which it shared with "
+            f"the evicted {', '.join(members)}. Clean them up, and run `dejima group release`."
+        )
     for node, seconds in status.slow_nodes.items():
         yield f"{peer}: {node} is slow, with a round trip of {1000 * seconds:.0f} ms"
     for index, replica in enumerate(status.replicas):

@@ -302,7 +302,18 @@ class PeerAssembly:
             participant.refusal is not None and participant.refusal.code == "database_unavailable"
         )
         self._create_status = partial(
-            create_status, clock, outbox, detector, transactions, attempts, hot_keys, links
+            create_status,
+            name,
+            clock,
+            outbox,
+            detector,
+            transactions,
+            attempts,
+            hot_keys,
+            links,
+            order,
+            delivery,
+            self._absent_members,
         )
         self._is_checking_server = False
         self._unlogged_prepared_ids: list[str] = []

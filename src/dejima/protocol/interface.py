@@ -102,6 +102,14 @@ class ReplicaStatus(Struct):
     """The log frames of the primary that this replica is not known to have."""
 
 
+class PendingCommit(Struct):
+    """A committed attempt whose clients get no outcome, because a participant has not confirmed it."""
+
+    transaction_id: str
+    age_seconds: float
+    awaited_members: list[str]
+
+
 class PeerStatus(Struct):
     """A snapshot for operators. It holds only what this member may know."""
 
@@ -136,6 +144,14 @@ class PeerStatus(Struct):
     """The Unix time at which the certificate of this peer expires."""
     nodes_with_database_problem: list[str] = []
     """The partners that have recently reported a `database_problem`."""
+    silent_nodes: list[str] = []
+    """They have answered no ping for a second, but do not count as unreachable yet."""
+    absent_members: dict[str, str] = {}
+    """The rows of `dejima_absent_member`."""
+    unreleased_groups: dict[str, tuple[str, ...]] = {}
+    """The evicted members of each dissolved group whose rows refuse the changes of other members."""
+    pending_commits: list[PendingCommit] = []
+    """Those that are older than a second."""
     release: str = ""
     protocol_level: int = 0
     """The level that is in effect at this peer."""

@@ -15,6 +15,8 @@ _FAILOVER_TICKS = round(FAILOVER_TIMEOUT_SECONDS / TICK_SECONDS)
 _PROBE_GAP_TICKS = 3
 """Between a pong and the next probe. Otherwise a busy node gets a ping per tick from everyone who waits."""
 _PROBE_LIFETIME_TICKS = 1500
+_SILENT_TICKS = 50
+"""After this long without a pong, a status names the node, even if its timeout is longer."""
 _EVICTED_PROBE_LIFETIME_TICKS = 50
 """An evicted peer never answers, so its probe only has to outlast the interval between two demands."""
 
@@ -84,8 +86,23 @@ class FailureDetector:
 
     def list_unreachable(self) -> list[str]:
         """Return the nodes of the alliance that have not answered since they were found unreachable."""
-        listed = self._roster.listed_peers | self._roster.alliance.witness_locations.keys()
-        return sorted(self.unreachable.keys() | (self.unprobed & listed))
+        return sorted(self.unreachable.keys() | (self.unprobed & self._list_nodes()))
+
+    def list_silent(self) -> list[str]:
+        """Return the nodes that have long owed a pong, but are not unreachable yet."""
+        return sorted(node for node, ticks in self._measure_open_probes().items() if ticks >= _SILENT_TICKS)
+
+    def has_undecided_probe(self, tick: int) -> bool:
+        """Return whether a node that was pinged by `tick` is neither healthy, silent nor unreachable."""
+        min_ticks = self._clock.tick - tick
+        return any(min_ticks <= ticks < _SILENT_TICKS for ticks in self._measure_open_probes().values())
+
+    def _measure_open_probes(self) -> dict[str, int]:
+        tick, nodes = self._clock.tick, self._list_nodes() - set(self.list_unreachable())
+        return {node: tick - probe.first_ping_tick for node, probe in self.probes.items() if node in nodes}
+
+    def _list_nodes(self) -> set[str]:
+        return self._roster.listed_peers | self._roster.alliance.witness_locations.keys()
 
     def is_suspected(self, node: str, allowance_ticks: int = 0) -> bool:
         """Probe `node` with the short, adaptive timeout that suits actions which cost only a retry."""

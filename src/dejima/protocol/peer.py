@@ -93,12 +93,18 @@ class Peer(PeerAssembly):
             self._apply_queue.enqueue_local(QueuedCommit(commit, {}, view_changes={}))
 
     def probe_neighbors(self, now: float) -> None:
-        """Ping this peer's neighbors and witnesses, so that a later status shows their health."""
+        """Ping this peer's neighbors, its witnesses and the peers that its refusals have named."""
         self._clock.set_time(now)
         self._detector.end_probe_gaps()
         self._detector.probe_members(self._groups.states)
-        for node in self._view.home_witnesses:
+        refused_peers = self._transactions.unreachable_peers
+        for node in (*self._view.home_witnesses, *sorted(refused_peers & self._roster.listed_peers)):
             self._detector.probe_node(node)
+        refused_peers.clear()
+
+    def watch_probes(self) -> Callable[[], bool]:
+        """Return a function that tells whether the result of a probe that is now running is still open."""
+        return partial(self._detector.has_undecided_probe, self._clock.tick)
 
     def is_ready(self) -> bool:
         return self._vouching.is_started and not self._fencing.fence_reason

@@ -106,6 +106,15 @@ class Released(_Record, tag=7):
     """How far each participant's log reached by then."""
 
 
+class RetainedViews(Struct, array_like=True, forbid_unknown_fields=True, frozen=True):
+    """What remains of a group whose other members were all evicted."""
+
+    definition: Group
+    """Its members are the evicted ones."""
+    shares: tuple[Share, ...]
+    """Empty once the group is released."""
+
+
 class GroupRecord(_Record, tag=14):
     """The configuration of a group that is in effect, whatever the files say. The latest one counts."""
 
@@ -119,6 +128,7 @@ class GroupRecord(_Record, tag=14):
     """Of the copies with which the group started, unless a switch has followed."""
     copied_tables: tuple[str, ...] = ()
     """The base tables that an unfinished join has written."""
+    retained: RetainedViews | None = None
 
 
 class Installed(_Record, tag=15):

@@ -1,17 +1,24 @@
 """Summarizes a peer's components for its operator."""
 
+from collections.abc import Iterator
+
 from dejima.model.changes import LockKey
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock
+from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.contention.hot_keys import HotKeys
 from dejima.protocol.identifiers import format_attempt_id
-from dejima.protocol.interface import PeerStatus
+from dejima.protocol.interface import PeerStatus, PendingCommit
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.membership.absent_member_table import AbsentMemberTable
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.locks import LockOwner
+from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.table import TransactionTable
+
+_MIN_PENDING_SECONDS = 1.0
 
 
 def _format_owner(owner: LockOwner) -> str:
@@ -37,7 +44,23 @@ def _list_hot_rows(hot_keys: HotKeys) -> list[tuple[str, str]]:
     return [row for row in rows if row[0].partition("(rowid)")[0] not in keyed_tables]
 
 
+def _iterate_pending_commits(
+    name: str, clock: Clock, order: TimestampOrder, delivery: Delivery, transactions: TransactionTable
+) -> Iterator[PendingCommit]:
+    """The origin of a delegated write knows only that it waits for the attempt's coordinator."""
+    for number, committed in delivery.unconfirmed.items():
+        age_seconds = (order.read_clock() - committed.record.timestamp) / 1e6
+        yield PendingCommit(format_attempt_id((name, number)), age_seconds, sorted(committed.remaining))
+    for attempt_id, writes in transactions.unacknowledged.items():
+        if attempt_id[0] != name:
+            age_seconds = max(
+                (clock.now - each.arrival_time for each in writes), default=_MIN_PENDING_SECONDS
+            )
+            yield PendingCommit(format_attempt_id(attempt_id), age_seconds, [attempt_id[0]])
+
+
 def create_status(
+    name: str,
     clock: Clock,
     outbox: Outbox,
     detector: FailureDetector,
@@ -45,6 +68,9 @@ def create_status(
     attempts: AttemptTable,
     hot_keys: HotKeys,
     links: LinkMonitor,
+    order: TimestampOrder,
+    delivery: Delivery,
+    absent_members: AbsentMemberTable,
     state: str,
     fence_reason: str,
     position: int,
@@ -73,4 +99,11 @@ def create_status(
         counters=dict(outbox.counters),
         slow_nodes=links.slow_nodes.copy(),
         nodes_with_database_problem=links.list_database_problems(),
+        silent_nodes=detector.list_silent(),
+        absent_members=dict(absent_members.stored_reasons),
+        pending_commits=[
+            each
+            for each in _iterate_pending_commits(name, clock, order, delivery, transactions)
+            if each.age_seconds >= _MIN_PENDING_SECONDS
+        ],
     )

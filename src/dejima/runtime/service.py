@@ -139,6 +139,12 @@ class PeerService(DataService, SessionService, Protocol):
     def add_commit_listener(self, listener: Callable[[], None]) -> None:
         """Call `listener` whenever the applied position has advanced."""
 
+    async def probe_nodes(self) -> None:
+        """Ping the nodes that `get_status` reports on, and wait about a second at most for the result."""
+
+    def release_group(self, name: str, on_finished: Callable[[str], None]) -> None:
+        """Release the rows of a group with an evicted member. `on_finished` gets a refusal's cause, or ""."""
+
     def get_status(self) -> PeerStatus: ...
 
     def get_timings(self) -> Timings: ...

@@ -20,6 +20,7 @@ from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.model.changes import LockSet
 from dejima.model.timings import Timings
 from dejima.model.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
+from dejima.protocol.clock import TICK_SECONDS
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.protocol.membership.installation import STALE_READ_CAUSE, InstallationRequest
 from dejima.protocol.membership.plan import Files
@@ -34,7 +35,9 @@ if TYPE_CHECKING:
     from dejima.backends.postgresql.sessions.database import SessionDatabase
 
 DATABASE_CHECK_SECONDS = 1.0
-PROBE_INTERVAL_SECONDS = 1.0
+PROBE_INTERVAL_SECONDS = 0.2
+PROBE_POLL_SECONDS = 0.002
+MAX_PROBE_WAIT_SECONDS = 1.5
 DRAIN_TIMEOUT_SECONDS = 3.0
 DRAIN_CHECK_SECONDS = 0.01
 REOPEN_POLL_SECONDS = 0.01
@@ -240,11 +243,23 @@ class RunningPeer:
     def is_ready(self) -> bool:
         return self._peer.is_ready() and not (self._is_draining or self._driver.is_stopped)
 
-    def get_status(self) -> PeerStatus:
-        self._verifier.explain_refusals()
-        if monotonic() >= self._next_probe_time:  # An idle peer would not notice a failure.
+    async def probe_nodes(self) -> None:
+        if monotonic() >= self._next_probe_time:
             self._next_probe_time = monotonic() + PROBE_INTERVAL_SECONDS
             self._call_peer(self._peer.probe_neighbors, time())
+        is_undecided, deadline = self._peer.watch_probes(), monotonic() + MAX_PROBE_WAIT_SECONDS
+        delay_seconds = PROBE_POLL_SECONDS
+        while self.is_ready() and self._driver.writer.is_mirror_available and monotonic() < deadline:
+            if not is_undecided():
+                return
+            await asyncio.sleep(delay_seconds)
+            delay_seconds = min(2 * delay_seconds, TICK_SECONDS)
+
+    def release_group(self, name: str, on_finished: Callable[[str], None]) -> None:
+        self._call_peer(self._peer.reconfiguration.release_group, name, on_finished)
+
+    def get_status(self) -> PeerStatus:
+        self._verifier.explain_refusals()
         status = self._peer.get_status(time())
         self.add_process_status(status)
         status.database_problem = self._database.adapter.get_problem()
@@ -253,7 +268,7 @@ class RunningPeer:
         status.counters["sent_frames"] = self._driver.transport.sent_frame_count
         if not writer.is_mirror_available:
             # The peer then exchanges no messages, so its failed pings say nothing about other nodes.
-            status.state, status.unreachable_nodes = "mirror_unavailable", []
+            status.state, status.unreachable_nodes, status.silent_nodes = "mirror_unavailable", [], []
         return status
 
     def get_timings(self) -> Timings:

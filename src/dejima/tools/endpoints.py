@@ -15,14 +15,14 @@ from dejima.tools.status import Endpoint, Endpoints, get_cluster_endpoints
 _LOOPBACK_BY_WILDCARD = {"0.0.0.0": "127.0.0.1", "[::]": "[::1]"}
 
 
-def find_endpoints(directory: Path) -> Endpoints:
+def find_endpoints(directory: Path, *, needs_write_access: bool = False) -> Endpoints:
     alliance = load_cached_alliance(directory)
     if not is_deployment(directory):
         return get_cluster_endpoints(read_manifest(directory))
     launches = [find_peer_launch(directory, name) for name in list_local_peers(directory, alliance)]
     if not launches:
         raise ClusterError(f"{directory} has no peer directory; run this command at a member, or pass --url")
-    return {launch.name: _create_endpoint(launch) for launch in launches}
+    return {launch.name: _create_endpoint(launch, needs_write_access) for launch in launches}
 
 
 def find_peer_launch(directory: Path, name: str, data_directory: Path | None = None) -> PeerLaunch:
@@ -70,11 +70,12 @@ def find_own_peer_launch(directory: Path, name: str, data_directory: Path | None
     return launch
 
 
-def _create_endpoint(launch: PeerLaunch) -> Endpoint:
+def _create_endpoint(launch: PeerLaunch, needs_write_access: bool) -> Endpoint:
     """Connect to the listening address, and expect the host that the configured certificate names."""
     host, _, port = launch.http_address.rpartition(":")
     address = f"{_LOOPBACK_BY_WILDCARD.get(host, host)}:{port}"
-    token = (*launch.read_tokens, *launch.write_tokens)[0]
+    tokens = (*launch.read_tokens, *launch.write_tokens)
+    token = tokens[-1 if needs_write_access else 0]
     if not launch.client_certificate_file:
         return Endpoint(f"http://{address}", token, launch.authority_file)
     from dejima.certificates import get_issuer, list_hosts

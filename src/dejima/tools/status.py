@@ -50,20 +50,25 @@ def fetch_statuses(endpoints: Endpoints) -> Statuses:
         return dict(zip(endpoints, statuses, strict=True))
 
 
-def fetch_body(path: str, body_type: type[StructT], endpoint: Endpoint, **options: Any) -> StructT | str:
-    """GET `path` with the httpx `options`, and return the body or why there is none."""
+def fetch_body(
+    path: str, body_type: type[StructT], endpoint: Endpoint, method: str = "GET", **options: Any
+) -> StructT | str:
+    """Request `path` with the httpx `options`, and return the body or why there is none."""
     try:
         with httpx.Client(
             **create_http_options(endpoint.url, endpoint.token, endpoint.authority_file)
         ) as http:
-            response = http.get(path, extensions={"sni_hostname": endpoint.server_name}, **options)
+            response = http.request(
+                method, path, extensions={"sni_hostname": endpoint.server_name}, **options
+            )
         check_response(response)
         return msgspec.json.decode(response.content, type=body_type)
     except (httpx.HTTPError, httpx.InvalidURL, ClientError, msgspec.DecodeError) as error:
         if not endpoint.standby_urls:
             return str(error)
         url, *other_urls = endpoint.standby_urls
-        body = fetch_body(path, body_type, endpoint._replace(url=url, standby_urls=(*other_urls,)), **options)
+        standby = endpoint._replace(url=url, standby_urls=(*other_urls,))
+        body = fetch_body(path, body_type, standby, method, **options)
         is_from_primary = isinstance(error, ClientError) and error.code != "not_primary"
         return str(error) if is_from_primary and isinstance(body, str) else body
 

@@ -207,6 +207,7 @@ def test_second_peer_cannot_attach_and_uninstall_removes_everything(member, conn
     connection = connect_directly()
     connection.execute(INCREMENT)
     assert connection.execute("SELECT count(*) FROM pg_trigger").fetchone() == (0,)
+    assert connection.execute("SELECT to_regclass('dejima_absent_member')").fetchone() == (None,)
 
 
 def test_peer_attaches_after_a_migration_and_to_a_restored_dump(member, open_member, postgresql_directory):

@@ -37,3 +37,24 @@ def test_demo_shows_each_case_accepts_its_curl_request_and_verifies_on_interrupt
             remaining_output = process.stdout.read()
     assert process.returncode == 0
     assert "verified" in remaining_output
+
+
+def test_demo_survives_stopped_members_and_shows_their_recovery():
+    with subprocess.Popen(COMMAND, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            stop, start = (shlex.split(read_line_containing(process, " cluster ")) for _ in range(2))
+            read_line_containing(process, "around the cycle")
+            subprocess.run(stop, check=True)
+            read_line_containing(process, "unavailable")
+            read_line_containing(process, "committed")
+            subprocess.run(start, check=True)
+            read_line_containing(process, "blue_taxis is back")
+            read_line_containing(process, "around the cycle")
+            subprocess.run([*stop[:-1], "app"], check=True)
+            read_line_containing(process, "unavailable")
+        finally:
+            process.send_signal(signal.SIGINT)
+            remaining_output = process.stdout.read()
+    assert process.returncode == 0
+    assert "app is back" in remaining_output
+    assert "verified" in remaining_output

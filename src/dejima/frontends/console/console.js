@@ -21,7 +21,7 @@ const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 const formatNumber = (value) => value?.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 }) ?? "–";
 const formatDuration = (seconds) => `${formatNumber(seconds * 1000)} ms`;
 const formatTime = (seconds) => new Date(seconds * 1000).toLocaleTimeString("en-GB");
-const isReachable = (node) => !overview.status.unreachable_nodes.includes(node);
+const isReachable = (node) => ![...overview.status.unreachable_nodes, ...overview.status.silent_nodes].includes(node);
 const hasWitnessMajority = () => 2 * overview.witnesses.filter(isReachable).length > overview.witnesses.length;
 
 function createElement(tag, attributes, ...children) {

@@ -95,6 +95,11 @@ class CommitBody(Struct, gc=False):
     changes: list[ChangeBody]
 
 
+class ReleaseBody(Struct, forbid_unknown_fields=True):
+    group: str
+    """A group that an eviction has dissolved."""
+
+
 class VerificationBody(Struct):
     verified: bool
     tables: list[TableReport]
@@ -129,6 +134,10 @@ def decode_query(body: bytes, dialect: str) -> tuple[Statement, ParameterTypes, 
     query = _decode_body(_query_decoder, body)
     statement = Statement(query.sql, query.parameters)
     return statement, _decode_parameters(statement, query.parameter_types, dialect), query.timeout_ms / 1000
+
+
+def decode_release(body: bytes) -> ReleaseBody:
+    return _decode_body(msgspec.json.Decoder(ReleaseBody), body)
 
 
 def encode_outcome(outcome: Outcome) -> bytes:

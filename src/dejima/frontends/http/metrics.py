@@ -66,6 +66,12 @@ class PeerCollector(Collector):
             ("open_requests", "Transactions of clients without an outcome.", status.open_request_count),
             ("undecided_votes", "Attempts that await a decision.", len(status.undecided_attempts)),
             ("oldest_undecided_vote_seconds", "Age of the oldest undecided attempt.", oldest_age),
+            (
+                "pending_commits",
+                "Commits that a member has not confirmed in 1 s.",
+                len(status.pending_commits),
+            ),
+            ("unreleased_groups", "Groups with rows of an evicted member.", len(status.unreleased_groups)),
             ("lock_waits", "Transactions that wait for a lock.", len(status.lock_waits)),
             ("hot_keys", "Lock keys that use a contention queue.", len(status.hot_keys)),
             (
@@ -103,8 +109,9 @@ class PeerCollector(Collector):
         members = {
             name for group in service.alliance.get_groups(service.name).values() for name in group.members
         }
-        names = members.union(self._context.get_witnesses(), status.unreachable_nodes) - {service.name}
-        nodes = {name: name not in status.unreachable_nodes for name in sorted(names)}
+        failed_nodes = {*status.unreachable_nodes, *status.silent_nodes}
+        names = members.union(self._context.get_witnesses(), failed_nodes) - {service.name}
+        nodes = {name: name not in failed_nodes for name in sorted(names)}
         yield _create_family(GaugeMetricFamily, "node_reachable", "0 if it stopped answering.", "node", nodes)
         nodes = {name: name in status.slow_nodes for name in sorted(names.union(status.slow_nodes))}
         yield _create_family(GaugeMetricFamily, "node_slow", "1 if it answers slowly.", "node", nodes)

@@ -10,6 +10,7 @@ from dejima.frontends.http.bodies import (
     OutcomeBody,
     QueryBody,
     QueryResultBody,
+    ReleaseBody,
     TimingsBody,
     TransactionBody,
     VerificationBody,
@@ -31,6 +32,7 @@ BODY_TYPES = (
     PeerStatus,
     VerificationBody,
     TimingsBody,
+    ReleaseBody,
 )
 STATUS_DESCRIPTIONS = {
     Status.COMMITTED: "Durable and visible at every affected peer.",
@@ -86,6 +88,14 @@ def _describe_data_paths() -> Json:
             "Compare the members' copies of this peer's groups, by default all of them.",
             read_refusals | {200: _describe_body("The result for each shared table.", VerificationBody)},
             {"name": "group", "in": "query", "schema": {"type": "array", "items": {"type": "string"}}},
+        ),
+        "/v1/release": _describe_path(
+            "releaseGroup",
+            "Make the rows of a group with an evicted member ordinary private rows.",
+            _describe_statuses(Status.INVALID, Status.UNAVAILABLE)
+            | {200: _describe_body("The release is durable.", ReleaseBody)}
+            | {403: _describe_body("The token is read-only.", RefusalBody)},
+            request_type=ReleaseBody,
         ),
         "/v1/changes": _describe_path(
             "streamChanges",

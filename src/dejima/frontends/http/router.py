@@ -52,8 +52,11 @@ class Router:
             request.method = b"GET"
         if route is None or request.method != route[0] or request.access < route[1]:
             return self._handle_unmatched_request(connection, request, route)
+        self._run_handler(route[2], connection, request)
+
+    def _run_handler(self, handler: RequestHandler, connection: Responder, request: Request) -> None:
         try:
-            route[2](connection, request)
+            handler(connection, request)
         except InvalidRequestError as error:
             self._send_error(connection, STATUS_HEADS[Status.INVALID], error.code, str(error))
         except Exception:

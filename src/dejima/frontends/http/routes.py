@@ -1,6 +1,7 @@
 """The HTTP routes that need the state of the peer process."""
 
 import asyncio
+from collections.abc import Coroutine
 from functools import partial
 from urllib.parse import unquote_to_bytes
 
@@ -8,7 +9,7 @@ from dejima.frontends.console import page as console
 from dejima.frontends.context import ApiContext, decode_idempotency_key
 from dejima.frontends.http import bodies
 from dejima.frontends.http.changes import ChangeFeed
-from dejima.frontends.http.exchange import Request, Responder
+from dejima.frontends.http.exchange import Request, RequestHandler, Responder
 from dejima.frontends.http.openapi import encode_description
 from dejima.frontends.http.responses import (
     NOT_FOUND_HEAD,
@@ -18,7 +19,7 @@ from dejima.frontends.http.responses import (
 )
 from dejima.frontends.http.router import OUTCOME_PREFIX, Router
 from dejima.frontends.http.verify import VerifyEndpoint
-from dejima.frontends.tokens import NO_ACCESS, READ_ACCESS
+from dejima.frontends.tokens import NO_ACCESS, READ_ACCESS, WRITE_ACCESS
 from dejima.model.transactions import Refusal, Status
 from dejima.runtime.service import PeerService, create_not_primary_refusal
 
@@ -31,18 +32,19 @@ class PeerRouter(Router):
     def __init__(self, context: ApiContext) -> None:
         super().__init__(context, context.monitor)
         self._context = context
-        self._lookups: set[asyncio.Task[None]] = set()
+        self._tasks: set[asyncio.Task[None]] = set()
         self._routes |= {
             b"/health": (b"GET", NO_ACCESS, self._send_health),
             OUTCOME_PREFIX: (b"GET", READ_ACCESS, self._send_stored_outcome),
-            b"/v1/status": (b"GET", READ_ACCESS, self._send_status),
+            b"/v1/status": (b"GET", READ_ACCESS, partial(self._probe_first, self._send_status)),
             b"/v1/timings": (b"GET", READ_ACCESS, self._send_timings),
             b"/v1/changes": (b"GET", READ_ACCESS, ChangeFeed(context).open_stream),
             b"/v1/verify": (b"GET", READ_ACCESS, VerifyEndpoint(context).start_verification),
-            b"/metrics": (b"GET", READ_ACCESS, self._send_metrics),
+            b"/v1/release": (b"POST", WRITE_ACCESS, self._release_group),
+            b"/metrics": (b"GET", READ_ACCESS, partial(self._probe_first, self._send_metrics)),
             b"/openapi.json": (b"GET", READ_ACCESS, self._send_description),
             **{path: (b"GET", NO_ACCESS, handler) for path, handler in console.PAGE_HANDLERS.items()},
-            b"/console/overview": (b"GET", READ_ACCESS, self._send_overview),
+            b"/console/overview": (b"GET", READ_ACCESS, partial(self._probe_first, self._send_overview)),
         }
 
     def _send_stored_outcome(self, connection: Responder, request: Request) -> None:
@@ -50,9 +52,31 @@ class PeerRouter(Router):
         idempotency_key = decode_idempotency_key(unquote_to_bytes(quoted_key))
         if not self._service.is_ready():
             return connection.send_refusal(self._context.queries.not_ready)
-        task = asyncio.create_task(self._look_up_outcome(connection, idempotency_key))
-        self._lookups.add(task)
-        task.add_done_callback(self._lookups.discard)
+        self._start_task(self._look_up_outcome(connection, idempotency_key))
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._tasks.discard)
+
+    def _probe_first(self, handler: RequestHandler, connection: Responder, request: Request) -> None:
+        """An idle peer pings nobody, so it would report a silent node as healthy."""
+
+        async def probe_and_respond() -> None:
+            await self._service.probe_nodes()
+            self._run_handler(handler, connection, request)
+
+        self._start_task(probe_and_respond())
+
+    def _release_group(self, connection: Responder, request: Request) -> None:
+        def send_result(cause: str) -> None:
+            if cause:
+                return self._send_error(connection, STATUS_HEADS[Status.INVALID], "release_refused", cause)
+            connection.send_response(OK_HEAD, bodies.encode_json(body))
+
+        body = bodies.decode_release(request.body)
+        if not self._service.is_ready():
+            return connection.send_refusal(self._context.queries.not_ready)
+        self._service.release_group(body.group, send_result)
 
     async def _look_up_outcome(self, connection: Responder, idempotency_key: str) -> None:
         outcome = await self._service.get_outcome(idempotency_key)

@@ -20,6 +20,7 @@ from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.absent_member_table import AbsentMemberTable
 from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.plan import RETAINED_SUFFIX
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Unavailable
 from dejima.protocol.outbox import Outbox
@@ -119,7 +120,8 @@ class AbsenceTracker:
         participation, member = self._attempts.participations.get((sender, message.number)), message.member
         is_other_peer = member != self._roster.name and member in self._roster.alliance.peers
         if participation and is_other_peer and (participation.skippable_keys or self.has_table_readers):
-            self._detector.probe_node(member)
+            if member in self._roster.listed_peers:
+                self._detector.probe_node(member)
             groups = [group for output in participation.cascade.outputs for group in output.groups]
             self._skip_claimed_rows(participation, member, groups)
 
@@ -143,6 +145,11 @@ class AbsenceTracker:
             return
         absence.recovery_ticks, absence.end_tick = _RECOVERY_TICKS, self._clock.tick + _RECOVERY_TICKS
         absence.groups.update(group for group in groups if self._groups.has_member(group, member))
+        absence.groups.update(
+            name + RETAINED_SUFFIX
+            for name, record in self._groups.records.items()
+            if record.retained and member in record.retained.definition.members
+        )
         if participation.header.batch is None:  # A batch does not tell which step has claimed which row.
             absence.keys.update(dict.fromkeys(participation.skippable_keys))
             while len(absence.keys) > _MAX_KEY_COUNT:
@@ -183,13 +190,21 @@ class AbsenceTracker:
     def _handle_reconfiguration(self) -> None:
         self.has_table_readers = self._table.is_read_by_rules = self._estimator.reads_absent_members()
         self._neighbors = set(self._list_members(self._groups.states))
-        former_members = (member for each in self._groups.records.values() for member in each.former_members)
-        evicted_members = self._neighbors.union(former_members) - self._roster.listed_peers
+        evicted_members = self._list_evicted_members()
         for member in self._evicted_members - evicted_members:
             self._absences.pop(member, None)
         self._evicted_members = evicted_members
         self._update_skipped_rows()
         self._update_table()
+
+    def _list_evicted_members(self) -> set[str]:
+        """Return the present and former neighbors that are evicted, except those whose rows are released."""
+        records = self._groups.records.values()
+        members = self._neighbors.union(*(record.former_members for record in records))
+        retained = [record.retained for record in records if record.retained]
+        members.difference_update(*(each.definition.members for each in retained if not each.shares))
+        members.update(*(each.definition.members for each in retained if each.shares))
+        return members - self._roster.listed_peers
 
     def _update_skipped_rows(self) -> None:
         absences = self._absences.values()

@@ -102,6 +102,8 @@ class InstallationRequest:
     """The locks and the position of the reads on which a client's DDL depends. None for files from disk."""
     is_dry_run: bool = False
     """Only check the witness sets and the migration of `files`, and install nothing."""
+    released_group: str = ""
+    """Drop the retained views of this group. `files` are those that are installed."""
     is_activated: bool = False
     is_started: bool = False
     is_migrated: bool = False
@@ -181,7 +183,9 @@ class Installer:
         self._record_nodes(files.alliance)
         self._outbox.log(self.record)
         self.error, self._lock_tick = "", self._clock.tick
-        if files == self.files and not (self.pending or self._needs_migration(files)):
+        if files == self.files and not (
+            self.pending or request.released_group or self._needs_migration(files)
+        ):
             self._accept_request(request)
             self._on_installed()
             return request.on_finished("")
@@ -217,16 +221,31 @@ class Installer:
         self.activate_request(request)
 
     def install_files(
-        self, files: Files, new_stage: Stage = Stage.JOINING, *, is_serving: bool = True
+        self,
+        files: Files,
+        new_stage: Stage = Stage.JOINING,
+        *,
+        is_serving: bool = True,
+        released_group: str = "",
     ) -> Procedure[None]:
         """Compile the shares in effect and the proposed ones. No transaction may hold a lock."""
         records = plan.plan_records(self._groups.records, files, new_stage)
+        if released_group:
+            records[released_group] = plan.release_record(records[released_group])
         compiled = files._replace(config=replace(files.config, is_serving=is_serving))
         result: ConfigurationError | Commit | None = yield InstallShares(
             *plan.combine_shares(records, compiled)
         )
         if isinstance(result, TablesLockedError):
             raise result
+        if isinstance(result, ConfigurationError) and plan.RETAINED_SUFFIX in result.key:
+            group = result.key.partition("[")[2].partition(plan.RETAINED_SUFFIX)[0]
+            if not is_serving:  # Only a running peer can be told to release it.
+                self._groups.set_record(record := plan.release_record(self._groups.records[group]))
+                self._outbox.log(record)
+                return (yield from self.install_files(files, new_stage, is_serving=False))
+            cause = f"the retained view of an evicted member no longer compiles: {result.cause}"
+            raise ConfigurationError(result.file, f"group {group}", cause, "run `dejima group release` first")
         if isinstance(result, ConfigurationError) and isinstance(
             (yield InstallShares(*plan.describe_records(records, compiled))), ConfigurationError
         ):
@@ -314,7 +333,7 @@ class Installer:
         if not request.is_dry_run:
             self._on_installed()
         self._locks.release(self._owner)
-        if any(entry.commit.table_image for entry in self._apply_queue.queue):
+        if request.released_group or any(entry.commit.table_image for entry in self._apply_queue.queue):
             self._outbox.call_when_durable(request.on_finished, error)
         else:
             request.on_finished(error)
@@ -323,7 +342,7 @@ class Installer:
         """A committed migration cannot be refused, so wait for a lock that was taken since its check."""
         while True:
             try:
-                return (yield from self.install_files(request.files))
+                return (yield from self.install_files(request.files, released_group=request.released_group))
             except TablesLockedError:
                 if not request.is_migrated:
                     raise
@@ -343,6 +362,10 @@ class Installer:
                 views.append(
                     MigrationView(name, table, definition, sql, edited.get(table) if is_same_table else None)
                 )
+            for share in record.retained.shares if record.retained else ():
+                view = name + plan.RETAINED_SUFFIX
+                sql, definition = self._tracker.scans.describe_shared_table(view, share.table)
+                views.append(MigrationView(view, share.table, definition, sql, None))
         return views
 
     def _advance_migration(self, request: InstallationRequest) -> None:
@@ -365,6 +388,8 @@ class Installer:
         check.close()
         if refusal or request.is_dry_run:
             error = refusal and f"migration.sql was not applied: {refusal}"
+            if plan.RETAINED_SUFFIX in error:
+                error = f"{error.replace(plan.RETAINED_SUFFIX, '')}\n  run `dejima group release` first"
             yield from self._finish_installation(request, error)
             return
         records: dict[str, GroupRecord] = {}

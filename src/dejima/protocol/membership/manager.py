@@ -22,6 +22,7 @@ from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.copy_receiver import Receivers, RowWriter
 from dejima.protocol.membership.copy_source import CopySource
+from dejima.protocol.membership.evicted_rows import EvictedRows
 from dejima.protocol.membership.eviction import Evictions
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.installation import InstallationRequest, Installer
@@ -141,6 +142,7 @@ class Reconfiguration:
         apply_queue.observer = self
         self.proposals = self._negotiator.proposals
         self._withdrawals = Withdrawals(groups, self.proposals, self._installer.get_uninstalled_start_files)
+        self._evicted_rows = EvictedRows(roster.name, groups, scans)
         tracker.find_refusal = self._find_refusal
         self.find_read_refusal: Callable[[str], Refusal | None] = lambda _: None
         """Returns the refusal of SQL that could read a partial copy."""
@@ -152,7 +154,8 @@ class Reconfiguration:
     def _find_refusal(self, step: Step, result: StepResult) -> Refusal | None:
         """Check after the trial, because a copy can begin while an admitted write waits."""
         refusals = (self.find_read_refusal(statement.sql) for statement in step.statements)
-        return next(filter(None, refusals), None) or self._withdrawals.find_refusal(step, result)
+        refusal = next(filter(None, refusals), None) or self._withdrawals.find_refusal(step, result)
+        return refusal or self._evicted_rows.find_refusal(step, result)
 
     def install_at_start(self, files: Files, installed: Installed | None) -> Procedure[None]:
         yield from self._installer.install_at_start(files, installed)
@@ -180,6 +183,19 @@ class Reconfiguration:
             self._roster.listed_peers = request.files.alliance.peers.keys()
         self.is_active = True
         self._activate_if_stalled()
+
+    def release_group(self, name: str, on_finished: Callable[[str], None]) -> None:
+        """Drop the retained views of group `name`. `on_finished` gets the cause of a refusal, or ""."""
+        record, files = self.records.get(name), self.get_settled_files()
+        if record is None or record.retained is None:
+            groups = ", ".join(self._evicted_rows.members_by_group) or "none"
+            on_finished(f"it has no rows of an evicted member; the groups that have some are: {groups}")
+        elif files is None or self._installer.error:
+            on_finished("the peer is starting, or has not installed its latest files")
+        else:
+            self.request_installation(
+                InstallationRequest(files, on_finished=on_finished, released_group=name)
+            )
 
     def set_script_check(self, is_script_current: Callable[[PeerConfig], bool]) -> None:
         """Refuse the files with a new migration for which `is_script_current` returns False."""
@@ -296,7 +312,7 @@ class Reconfiguration:
             or self._installer.pending
             or self._installer.get_uninstalled_start_files()
         )
-        tracker.is_enabled = self.is_active
+        tracker.is_enabled = self.is_active or bool(self._evicted_rows.members_by_group)
 
     def _resume_deltas(self) -> None:
         deferred = self._groups.deferred_deltas
@@ -365,7 +381,7 @@ class Reconfiguration:
         return self._tracker.track_copy(view, records[request.group].definition.tables)
 
     def add_progress(self, status: PeerStatus) -> PeerStatus:
-        installer = self._installer
+        installer, status.unreleased_groups = self._installer, self._evicted_rows.members_by_group.copy()
         for name in self._groups.states:
             members = ", ".join(self._negotiator.list_suspended_members(name))
             status.groups[name] = members and f"it is stopped at {members}, whose status gives the cause"

@@ -9,9 +9,10 @@ from msgspec.structs import replace
 from dejima.config.model import Alliance, Group, PeerConfig, Share
 from dejima.protocol.membership.groups import MEMBER_STAGES, compute_fingerprint
 from dejima.protocol.messages import Stage
-from dejima.protocol.records import GroupRecord
+from dejima.protocol.records import GroupRecord, RetainedViews
 
 PROPOSED_SUFFIX = "__next"
+RETAINED_SUFFIX = "__left"
 _NO_GROUP = Group((), {})
 
 
@@ -36,7 +37,31 @@ class Files(NamedTuple):
             known = {*record.definition.members, *record.former_members} if record else set()
             former_members = tuple(sorted(known.difference(definition.members)))
             targets[name] = GroupRecord(name, stage, definition, tuple(shares[name]), former_members)
+            if record is not None and stage is Stage.LEFT:
+                targets[name].retained = self._retain_views(record)
         return targets
+
+    def _retain_views(self, record: GroupRecord) -> RetainedViews | None:
+        """A view that another share repeats has no rows that only the evicted members saw."""
+        others = tuple(member for member in record.definition.members if member != self.config.name)
+        if record.stage not in MEMBER_STAGES or not self.alliance.peers.keys().isdisjoint(others):
+            return record.retained
+        views = {(share.view, share.datalog_text) for share in self.config.shares}
+        shares = tuple(share for share in record.shares if (share.view, share.datalog_text) not in views)
+        return RetainedViews(replace(record.definition, members=others), shares) if shares else None
+
+
+def release_record(record: GroupRecord) -> GroupRecord:
+    """Return `record` without its retained views."""
+    return replace(record, retained=record.retained and replace(record.retained, shares=()))
+
+
+def _retain_share(share: Share) -> Share:
+    """Only its view matters, so no other rule has to keep compiling."""
+    group = share.group + RETAINED_SUFFIX
+    if share.datalog:
+        return Share(group, share.table, datalog=share.datalog, datalog_text=share.datalog_text)
+    return Share(group, share.table, share.view, on_insert="reject", on_update="reject", on_delete="reject")
 
 
 def has_same_views(record: GroupRecord, target: GroupRecord) -> bool:
@@ -78,11 +103,13 @@ def plan_records(records: dict[str, GroupRecord], files: Files, new_stage: Stage
         elif target.stage is Stage.LEFT:
             planned[name] = target
         elif record is None or record.stage is Stage.LEFT:
-            planned[name] = replace(target, stage=new_stage)
+            planned[name] = replace(target, stage=new_stage, retained=record and record.retained)
         else:
             keeps_stage = record.stage is Stage.INITIAL or _may_continue_copy(record, target)
             stage = record.stage if keeps_stage else Stage.JOINING
-            planned[name] = replace(target, stage=stage, copied_tables=record.copied_tables)
+            planned[name] = replace(
+                target, stage=stage, copied_tables=record.copied_tables, retained=record.retained
+            )
     return planned
 
 
@@ -106,7 +133,7 @@ def suspend_changed_groups(records: dict[str, GroupRecord], files: Files) -> dic
 
 
 def combine_shares(records: dict[str, GroupRecord], files: Files) -> Files:
-    """Return what the database compiles: the shares of `records`, and beside them the proposed ones."""
+    """Return what the database compiles: the shares of `records`, and the proposed and retained ones."""
     groups, shares = {}, []
     for name, target in files.create_targets(records).items():
         record = records[name]
@@ -115,6 +142,9 @@ def combine_shares(records: dict[str, GroupRecord], files: Files) -> Files:
         if (view := get_proposed_view(record, target)) != name:
             groups[view] = target.definition
             shares += [replace(share, group=view, delegate=False) for share in target.shares]
+        if record.retained and record.retained.shares:
+            groups[name + RETAINED_SUFFIX] = record.retained.definition
+            shares += map(_retain_share, record.retained.shares)
     return Files(replace(files.alliance, groups=groups), replace(files.config, shares=tuple(shares)))
 
 

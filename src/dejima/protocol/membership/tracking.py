@@ -18,7 +18,7 @@ from dejima.model.changes import Row, RowChange, is_key_update_marker
 from dejima.model.transactions import Refusal
 from dejima.protocol.clock import Clock
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.plan import PROPOSED_SUFFIX
+from dejima.protocol.membership.plan import PROPOSED_SUFFIX, RETAINED_SUFFIX
 from dejima.protocol.messages import Stage
 from dejima.protocol.sequencer.apply_queue import QueuedCommit, ViewChanges
 
@@ -43,6 +43,8 @@ def _merge_awaited_groups(awaited_groups: dict[str, tuple[str, ...]]) -> dict[st
     """An input that can hide a row from a proposed view withdraws it, so the group waits for that too."""
     merged: dict[str, tuple[str, ...]] = {}
     for view, inputs in awaited_groups.items():
+        if view.endswith(RETAINED_SUFFIX):
+            continue
         group = view.removesuffix(PROPOSED_SUFFIX)
         if others := {*merged.get(group, ()), *inputs} - ({group} if view != group else set()):
             merged[group] = tuple(sorted(others))

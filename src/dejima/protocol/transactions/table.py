@@ -64,6 +64,8 @@ class TransactionTable:
             attempt: [] for attempt in recovered_attempts
         }
         """Committed attempts with clients here that some participant may not have applied."""
+        self.unreachable_peers: set[str] = set()
+        """Those that a refusal has named since the last status. They may be outside this peer's groups."""
         self._early_keys: RecentMap[str, bool] = RecentMap(2048)
         """Keys that were reported before the rest of their attempt."""
         self._recent_refusals: RecentMap[str, Outcome] = RecentMap(2048)
@@ -168,7 +170,9 @@ class TransactionTable:
         assert transaction.outcome is None
         if transaction.session is not None:
             self._locks.release(transaction.session)
-        if refusal.code == "timeout" and not transaction.is_likely_local:
+        if refusal.code == "peer_unreachable":
+            self.unreachable_peers.add(refusal.peer)
+        elif refusal.code == "timeout" and not transaction.is_likely_local:
             start_time = max(transaction.arrival_time, self._clock.get_backlog_end_time())
             self._admission.record_timeout(start_time, self._clock.now, self._count_admitted())
         transaction.attempt_id = None

@@ -22,6 +22,8 @@ class ColumnSources(Struct, frozen=True):
     """Two views with the same signature give a base row the same key. It is empty if that is unknown."""
     row_clauses: tuple[tuple[str, str], ...]
     """A table, and the FROM and WHERE clauses that select its row for the key `:k0`, `:k1` and so on."""
+    has_filter: bool
+    """A condition or a join selects the rows of the view."""
 
 
 def find_column_sources(sql: str, shared_table: SharedTable, catalog: Catalog) -> ColumnSources:
@@ -47,7 +49,8 @@ def find_column_sources(sql: str, shared_table: SharedTable, catalog: Catalog) -
         )
         for index in indexes.values()
     )
-    return ColumnSources(base_columns, frozenset(signature), tuple(row_clauses))
+    has_filter = any(lineage.conditions or len(lineage.inner_sources) > 1 for lineage in lineages)
+    return ColumnSources(base_columns, frozenset(signature), tuple(row_clauses), has_filter)
 
 
 def find_key_columns(plan: ViewPlan, key: Sequence[str], table: str, catalog: Catalog) -> dict[str, str]:

@@ -4,6 +4,7 @@ import json
 import shlex
 import shutil
 import signal
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
@@ -21,6 +22,9 @@ from dejima.verification.demo.bookings import BookingScenario
 
 ALLIANCE_DIRECTORY = Path(__file__).parent / "alliance"
 STEP_INTERVAL_SECONDS = 0.4
+CLIENT_TIMEOUT_SECONDS = 2.0
+"""A write that needs a stopped member is retried for this long."""
+RECOVERY_TIMEOUT_SECONDS = 30.0
 
 
 def run_demo(duration_seconds: float) -> None:
@@ -35,23 +39,47 @@ def run_demo(duration_seconds: float) -> None:
         peers = start_cluster(directory).peers
         console.print("Press Ctrl-C to verify and stop. Book a ride from another terminal:\n")
         console.print(format_curl_command(peers["app"]) + "\n", style="cyan", markup=False)
+        console.print("Stop a member, and start it again:\n")
+        for verb in ("stop", "start"):
+            command = [sys.executable, "-m", "dejima", "cluster", verb, str(directory), "blue_taxis"]
+            console.print(shlex.join(command), style="cyan", markup=False)
+        console.print()
         clients = {
-            name: stack.enter_context(Client(peer.http_url, peer.token)) for name, peer in peers.items()
+            name: stack.enter_context(
+                Client(peer.http_url, peer.token, timeout_seconds=CLIENT_TIMEOUT_SECONDS)
+            )
+            for name, peer in peers.items()
         }
         scenario = BookingScenario(clients, console)
         deadline = time.monotonic() + duration_seconds
         for run_step in scenario.generate_steps():
+            scenario.recover_members()
             run_step()
             time.sleep(STEP_INTERVAL_SECONDS)
             if received_signals or time.monotonic() >= deadline:
                 break
+        _finish_writes(directory, scenario)
         report = verify_alliance(directory)
         if violations := [*report.differences, *scenario.find_violations()]:
             raise DejimaError("verification failed:\n  " + "\n  ".join(violations))
+        unavailable = f", {count} unavailable" if (count := scenario.outcomes["unavailable"]) else ""
         console.print(
             f"\n[green]verified[/]: {scenario.outcomes['committed']} committed, "
-            f"{scenario.outcomes['rejected']} rejected; {report.table_count} shared tables have equal copies"
+            f"{scenario.outcomes['rejected']} rejected{unavailable}; "
+            f"{report.table_count} shared tables have equal copies"
         )
+
+
+def _finish_writes(directory: Path, scenario: BookingScenario) -> None:
+    """Start the nodes that the user has stopped, because the verification needs every member."""
+    start_cluster(directory)
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+    scenario.recover_members()
+    while scenario.unfinished_writes:
+        if time.monotonic() > deadline:
+            raise DejimaError(f"{len(scenario.unfinished_writes)} writes have no outcome")
+        time.sleep(STEP_INTERVAL_SECONDS)
+        scenario.recover_members()
 
 
 def format_curl_command(app: PeerEntry) -> str:
