@@ -143,7 +143,8 @@ class ChildScanRunner:
         from dejima.engine.migrations.check import check_migration
 
         url = self._database.pin_url(self._database_url)
-        scan = self._start_job(partial(check_migration, url, alliance, config, views))
+        running_rules = self._database.config, self.get_catalog()
+        scan = self._start_job(partial(check_migration, url, alliance, config, views, running_rules))
         if config.migration_sql and get_dialect(self._database_url) == "postgres":
             self._abort_sessions_later(scan)
         return scan

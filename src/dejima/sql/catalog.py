@@ -111,3 +111,5 @@ class Catalog(Struct, frozen=True):
     """The member's other ordinary tables."""
     warnings: tuple[str, ...] = ()
     """Each names an object that behaves differently under the peer, and the remedy."""
+    former_defaults: dict[str, dict[str, str]] = {}
+    """By table and required column, the default that a migration has dropped. Derived putbacks keep it."""

@@ -9,7 +9,7 @@ from itertools import pairwise
 from dejima.backends.connect import get_dialect, get_sqlite_path
 from dejima.backends.sqlite.migration_check import find_volatile_function
 from dejima.backends.sqlite.migration_recording import record_migration
-from dejima.config.model import Alliance, PeerConfig, SharedTable
+from dejima.config.model import Alliance, PeerConfig, Share, SharedTable
 from dejima.engine.copies.comparison import compare_scans
 from dejima.engine.copies.read_snapshots import ReadSnapshot
 from dejima.engine.copies.scans import MigrationVerdict, MigrationView, ViewScan
@@ -17,6 +17,8 @@ from dejima.engine.migrations.events import list_events
 from dejima.engine.migrations.unlogged_tables import build_unlogged_marker
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.model.changes import Row
+from dejima.rules.putbacks.compile import compile_putback
+from dejima.rules.putbacks.coverage import list_rejections
 from dejima.sql.catalog import Catalog, Table
 from dejima.sql.text import quote_names
 from dejima.sql.tokens import Tokens, split_statements, split_words
@@ -39,11 +41,16 @@ _WRITTEN_TABLES_SQL = "SELECT relid FROM pg_stat_xact_user_tables WHERE n_tup_in
 
 
 def check_migration(
-    database_url: str, alliance: Alliance, config: PeerConfig, views: list[MigrationView]
+    database_url: str,
+    alliance: Alliance,
+    config: PeerConfig,
+    views: list[MigrationView],
+    running_rules: tuple[PeerConfig, Catalog] | None = None,
 ) -> Iterator[MigrationVerdict]:
     """Yield one verdict. Only the first line of a refusal is logged, so row values must follow that.
 
     If `config.migration_sql` is None, only import the modules of a check, so that others may write.
+    An operation that works under `running_rules` must still work afterwards.
     """
     if config.migration_sql is None:
         for name in _LAZY_MODULES[get_dialect(database_url)]:
@@ -52,6 +59,8 @@ def check_migration(
         return
     try:
         check = _Check(database_url, alliance, config)
+        if running_rules is not None:
+            _check_operations(views, running_rules, (config, check.catalog), alliance)
         edited_views = check.list_edited_views(views)
         events = list_events(database_url, check.logged_script, check.changed_tables)
         yield MigrationVerdict(
@@ -74,9 +83,9 @@ class _Check:
             recorded = migration_check.record_migration(database_url, alliance, config)
         else:
             recorded = record_migration(path, alliance, config)
-        script, catalog, self.changed_tables, self.unmanaged_oids, unlogged_tables = recorded
+        script, self.catalog, self.changed_tables, self.unmanaged_oids, unlogged_tables = recorded
         self.logged_script = script + build_unlogged_marker(unlogged_tables)
-        self._constraints = list(_list_constraints(alliance, config, catalog, self.changed_tables))
+        self._constraints = list(_list_constraints(alliance, config, self.catalog, self.changed_tables))
 
     def list_edited_views(self, views: list[MigrationView]) -> list[tuple[str, str]]:
         with closing(ReadSnapshot(self._database_url, {}, self.logged_script)) as snapshot:
@@ -152,6 +161,29 @@ class _Check:
     def _read_rows(self, script: str, sql: str, table: SharedTable) -> Iterator[Row]:
         with closing(ReadSnapshot(self._database_url, {}, script)) as snapshot:
             yield from snapshot.read_rows(sql, table)
+
+
+def _check_operations(
+    views: list[MigrationView],
+    old_rules: tuple[PeerConfig, Catalog],
+    new_rules: tuple[PeerConfig, Catalog],
+    alliance: Alliance,
+) -> None:
+    """Raise `DejimaError` if the member would begin to reject a whole kind of incoming changes."""
+
+    def list_causes(share: Share, table: SharedTable, catalog: Catalog) -> list[str]:
+        return list_rejections(compile_putback(share, table, catalog, new_rules[0].file), catalog)
+
+    old_tables = {(view.group, view.table): view.definition for view in views}
+    old_shares = {(share.group, share.table): share for share in old_rules[0].shares}
+    for share in new_rules[0].shares:
+        if share.datalog or (name := (share.group, share.table)) not in old_tables or name not in old_shares:
+            continue
+        if causes := list_causes(share, alliance.groups[share.group].tables[share.table], new_rules[1]):
+            old_causes = list_causes(old_shares[name], old_tables[name], old_rules[1])
+            if len(causes) > len(old_causes):  # A rename changes their text.
+                cause = min(causes, key=old_causes.__contains__)
+                raise DejimaError(f"it would break the putback of {share.group}.{share.table}: {cause}")
 
 
 def _list_constraints(

@@ -148,6 +148,7 @@ def _compile_operations(
             for sql in queries
         ),
         notes=tuple(policy.notes),
+        rejections=tuple(policy.rejections.values()),
     )
 
 
@@ -155,5 +156,5 @@ def _derive_script(operation: str, deriver: PutbackDeriver, policy: Policy) -> l
     try:
         return deriver.derive_operation(operation) or ["reject"]
     except NotDerivableError as error:
-        policy.add_note(f'{operation} is "reject" unless the share defines it, because {error}')
+        policy.add_rejection(f'{operation} is "reject" unless the share defines it', error)
         return ["reject"]

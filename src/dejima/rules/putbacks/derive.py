@@ -80,7 +80,7 @@ class PutbackDeriver:
             try:
                 statements += writer.derive_insert(guards + conditions)
             except NotDerivableError as error:
-                self._policy.add_note(f"an insert into {writer.table.name} is rejected, because {error}")
+                self._policy.add_rejection(f"an insert into {writer.table.name} is rejected", error)
         return statements
 
     def _derive_update(self) -> list[str]:

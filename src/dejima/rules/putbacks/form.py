@@ -143,6 +143,8 @@ class Putback(Struct, frozen=True):
     agreement_checks: tuple[AgreementCheck, ...] = ()
     notes: tuple[str, ...] = ()
     """The defaults that derivation used, their alternatives, and the reason for each rejected operation."""
+    rejections: tuple[str, ...] = ()
+    """Those of `notes` that name a kind of change for which nothing could be derived."""
 
     @property
     def constrained_tables(self) -> frozenset[str]:

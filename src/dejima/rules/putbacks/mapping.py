@@ -161,6 +161,12 @@ class BranchMapping:
                 continue
             if default := self.policy.get_value(policy_name):
                 values[name] = f"({default})"
+            elif table.requires_value(column) and (default := table.former_defaults.get(name)):
+                values[name] = f"({default})"
+                self.policy.add_note(
+                    f"an insert gives {table.name}.{name} its former default. To change that, add:"
+                    f"\n    {format_policy_line(policy_name, default)}"
+                )
             elif table.requires_value(column):
                 raise NotDerivableError(
                     f"the private column {table.name}.{name} needs a value. Give it a DEFAULT, or add:"

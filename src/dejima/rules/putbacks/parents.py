@@ -171,7 +171,7 @@ class ParentWriter:
         try:
             return [self._table.build_insert(self._mapping.add_defaults(self._table, values), conditions)]
         except NotDerivableError as error:
-            self._mapping.policy.add_note(f"no row is inserted into {self._table.name}, because {error}")
+            self._mapping.policy.add_rejection(f"no row is inserted into {self._table.name}", error)
             return []
 
     def _is_removable(self) -> bool:

@@ -26,6 +26,8 @@ class Policy:
 
     def __init__(self, values: dict[str, str], file: str, key: str) -> None:
         self.notes: list[str] = []
+        self.rejections: dict[str, str] = {}
+        """By effect, the notes on changes that have no translation."""
         self._values = values
         self._file = file
         self._key = key
@@ -34,6 +36,10 @@ class Policy:
     def add_note(self, note: str) -> None:
         if note not in self.notes:
             self.notes.append(note)
+
+    def add_rejection(self, effect: str, error: NotDerivableError) -> None:
+        self.rejections[effect] = f"{effect}, because {error}"
+        self.add_note(self.rejections[effect])
 
     def get_value(self, name: str) -> str | None:
         self._applicable_names.add(name)

@@ -27,6 +27,7 @@ class BaseTable:
         self.sql_name = quote_table(name, catalog.dialect)
         self.definition = catalog.tables[name]
         self.columns = {column.name: column for column in self.definition.columns}
+        self.former_defaults = catalog.former_defaults.get(name, {})
         self._catalog = catalog
 
     def find_unique_key(self, columns: Collection[str]) -> tuple[str, ...]:

@@ -120,7 +120,7 @@ class BranchWriter:
         try:
             values = self._mapping.add_defaults(self.table, values)
         except NotDerivableError as error:
-            self._mapping.policy.add_note(f"an insert of a new key is rejected, because {error}")
+            self._mapping.policy.add_rejection("an insert of a new key is rejected", error)
             return statements
         return [
             *statements,
@@ -206,7 +206,7 @@ class BranchWriter:
         try:
             values = mapping.add_defaults(table, values)
         except NotDerivableError as error:
-            mapping.policy.add_note(f"a delete cannot insert into {table.name}, because {error}")
+            mapping.policy.add_rejection(f"a delete cannot insert into {table.name}", error)
             return []
         query = " AND ".join([mapping.build_row_query(list(values.values())), *guards])
         return [f"INSERT INTO {table.sql_name} ({', '.join(map(quote_name, values))}) {query}"]

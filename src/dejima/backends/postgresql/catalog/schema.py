@@ -18,6 +18,7 @@ from dejima.backends.postgresql.catalog.definitions import (
     list_instructions,
     read_definitions,
 )
+from dejima.backends.postgresql.catalog.former_defaults import read_former_defaults
 from dejima.backends.postgresql.catalog.functions import AccessGraph
 from dejima.backends.postgresql.catalog.tables import StoredTable
 from dejima.backends.postgresql.connection import Connection, Session
@@ -132,6 +133,7 @@ class MemberSchema:
                 each.name: self._names[each.root] for each in relations if each.oid != each.root
             },
             management_reasons=reasons,
+            former_defaults=read_former_defaults(session),
             unmanaged_tables=frozenset(table_graph.tables).difference(reasons),
             warnings=tuple(
                 f"{label} may send a notification that cannot be captured, which refuses HTTP writes and "

@@ -7,6 +7,7 @@ from typing import Any, cast
 
 import psycopg
 
+from dejima.backends.postgresql.catalog.former_defaults import read_column_defaults, update_former_defaults
 from dejima.backends.postgresql.catalog.schema import MemberSchema
 from dejima.backends.postgresql.connection import Connection, Session, build_call
 from dejima.backends.postgresql.errors import ServerError, translate_error
@@ -127,15 +128,18 @@ def _record_run(
             if has_deadlocked:
                 lock_altered_tables(session, script)
             old_layout = _RowLayout(session)
+            old_defaults = read_column_defaults(session)
             recorder = Recorder(session, script)
             recorder.run_script()
             redefined_oids = old_layout.list_changed_oids(session)
             _check_constraints(session, list(recorder.written_oids))
             schema = MemberSchema(session, config)
+            shared_tables = [table for name, table in schema.tables.items() if name in schema.shared_names]
+            defaults_sql = update_former_defaults(session, shared_tables, old_defaults, schema.catalog)
             _check_guard_locks(session, recorder.recording, {each.oid for each in schema.guarded_relations})
         compile_shares(cast(Backend, _CompilingBackend(connection, schema)), alliance, config)
     roots = {relation.oid: relation.root for relation in schema.guarded_relations}
-    logged_sql = recorder.build_script(roots.keys()) + source_marker
+    logged_sql = recorder.build_script(roots.keys()) + defaults_sql + source_marker
     if not recorder.recording.source_ids <= source_oids:
         source_oids = source_oids | recorder.recording.source_ids
         return _record_run(url, alliance, config, source_oids, has_deadlocked=has_deadlocked)
