@@ -20,6 +20,7 @@ from dejima.backends.postgresql.errors import (
     translate_error,
 )
 from dejima.backends.postgresql.input_limit import OversizedRowError, OversizedStatements
+from dejima.backends.postgresql.plan_choice import PlanChooser
 from dejima.backends.postgresql.reader import PostgresqlReader
 from dejima.backends.postgresql.scans import open_scan_transaction
 from dejima.backends.postgresql.schema.triggers import VIEW_TARGET_MESSAGE
@@ -96,7 +97,10 @@ class PostgresqlBackend:
         self._replay_query = build_query("SELECT")
         """It has no `read_tables`, so the server first gets all operations."""
         self._get_set_query = lru_cache(256)(build_set_query)
-        self._get_lookup_query = cache(lambda sql, parameter_count: Query(sql, range(parameter_count)))
+        self._needs_custom_plan = PlanChooser(schema.catalog).needs_custom_plan
+        self._get_lookup_query = cache(
+            lambda sql, count: Query(sql, range(count), needs_custom_plan=self._needs_custom_plan(sql))
+        )
 
     @property
     def operations(self) -> list[Operation]:
@@ -122,7 +126,7 @@ class PostgresqlBackend:
             self._pool.define_shared_view(name, list(columns), select_sql, type_oids)
 
     def prepare_rule(self, sql: str) -> Query:
-        query = build_query(sql)
+        query = build_query(sql, needs_custom_plan=self._needs_custom_plan(sql))
         self.store.sequences.observe_sql(sql)
         if _current_state.get() is None:  # In a trial, its execution follows at once.
             with _translate_errors(), self._pool.use_connection() as connection:
@@ -146,7 +150,7 @@ class PostgresqlBackend:
     def prepare_client_statement(self, sql: str) -> Query:
         check_client_sql(sql, self._schema.system_functions)
         self.store.sequences.observe_sql(sql)
-        return build_query(sql)
+        return build_query(sql, needs_custom_plan=self._needs_custom_plan(sql))
 
     def check_writability(self) -> None:
         """Raise `StepError` if a commit could not be applied now."""

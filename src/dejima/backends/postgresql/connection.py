@@ -8,13 +8,13 @@ from itertools import count
 from typing import Any
 
 import psycopg
-from msgspec import Struct
+from msgspec import Struct, structs
 from psycopg import pq
 from psycopg.conninfo import conninfo_attempts, conninfo_to_dict
 from psycopg.rows import namedtuple_row
 
 from dejima.backends.postgresql.catalog.queries import COMMITS_TABLE
-from dejima.backends.postgresql.errors import INDETERMINATE_DATATYPE, ServerError
+from dejima.backends.postgresql.errors import INDETERMINATE_DATATYPE, ServerError, build_stale_result_error
 from dejima.backends.postgresql.input_limit import InputLimit, OversizedRowError
 from dejima.backends.postgresql.pinned_url import PinnedUrl, ServerIdentity
 from dejima.backends.postgresql.values import (
@@ -97,6 +97,8 @@ class Command(Struct, gc=False):
     sql: bytes = b""
     array_indexes: tuple[int, ...] = ()
     """The parameters of a built-in array type, whose arguments may be JSON arrays."""
+    parameter_oids: list[int] | None = None
+    """None unless the server has described the command."""
 
 
 Call = tuple[Command, Arguments]
@@ -297,8 +299,21 @@ class Connection:
         self.execute_command(*build_settings_call(settings))
         self.settings |= settings
 
-    def get_command(self, sql: str, type_oids: tuple[int, ...] = (), *, may_reuse: bool = True) -> Command:
-        """Return a command that is valid until `trim_commands`. With `may_reuse`, it is cached."""
+    def get_command(
+        self,
+        sql: str,
+        type_oids: tuple[int, ...] = (),
+        *,
+        may_reuse: bool = True,
+        needs_custom_plan: bool = False,
+    ) -> Command:
+        """Return a command that is valid until `trim_commands`. With `may_reuse`, it is cached.
+
+        With `needs_custom_plan`, the server parses and plans it for the arguments of each call.
+        """
+        if needs_custom_plan:
+            prepared = self.get_command(sql, type_oids, may_reuse=may_reuse)
+            return structs.replace(prepared, name=b"", sql=sql.encode(errors="surrogatepass"))
         command = self._commands.get((sql, type_oids))
         if command is None:
             self.execute_queue()
@@ -406,6 +421,7 @@ class Connection:
             rows: list[Row] = []
             while (result := self._read_result()) is not None:
                 if command.decoders:
+                    check_columns(command, result)
                     rows += decode_rows(command, result)
             return rows, self._row_count
         except StepError:
@@ -432,7 +448,7 @@ class Connection:
                 if command.name:
                     libpq.send_query_prepared(command.name, arguments)
                 else:
-                    libpq.send_query_params(command.sql, arguments)
+                    libpq.send_query_params(command.sql, arguments, command.parameter_oids)
             libpq.pipeline_sync()
             self._unread_sync_count += 1
             while libpq.flush():
@@ -468,14 +484,17 @@ class Connection:
         return True
 
     def _stream_rows(self, command: Command) -> Iterator[Row]:
-        limit = self._limit
-        while (result := self._read_result()) is not None:
+        limit, result = self._limit, self._read_result()
+        if result is not None:
+            check_columns(command, result)
+        while result is not None:
             # `InputLimit` misses a buffer in reused memory. Only a row that needed a wait can be large.
             if self._limit is not limit and (limit := self._limit) and result.ntuples:
                 values = (result.get_value(0, index) or b"" for index in range(result.nfields))
                 if sum(map(len, values)) > limit.max_message_bytes:
                     raise build_result_limit_error()
             yield from decode_rows(command, result)
+            result = self._read_result()
 
     def _read_result(self) -> pq.abc.PGresult | None:
         """Return the next result of the current call, or None after its last. Raise its error."""
@@ -554,6 +573,18 @@ class Connection:
         self._session.close()
 
 
+def check_columns(command: Command, result: pq.abc.PGresult) -> None:
+    """Raise the error that the server has for a prepared statement whose columns DDL has changed."""
+    is_unchecked = not command.name and command.parameter_oids is not None
+    if is_unchecked and (command.columns, command.type_oids) != _describe_columns(result):
+        raise build_stale_result_error()
+
+
+def _describe_columns(result: pq.abc.PGresult) -> tuple[list[str], list[int]]:
+    indexes = range(result.nfields)
+    return [(result.fname(index) or b"").decode() for index in indexes], list(map(result.ftype, indexes))
+
+
 def decode_rows(command: Command, result: pq.abc.PGresult) -> Iterator[Row]:
     for row_index in range(result.ntuples):
         yield tuple(
@@ -565,7 +596,8 @@ def decode_rows(command: Command, result: pq.abc.PGresult) -> Iterator[Row]:
 
 
 def _describe_command(name: bytes, description: pq.abc.PGresult) -> Command:
-    columns = [(description.fname(index) or b"").decode() for index in range(description.nfields)]
-    type_oids = list(map(description.ftype, range(description.nfields)))
-    indexes = tuple(each for each in range(description.nparams) if description.param_type(each) in ARRAY_OIDS)
-    return Command(name, columns, type_oids, list(enumerate(map(get_decoder, type_oids))), b"", indexes)
+    columns, type_oids = _describe_columns(description)
+    parameter_oids = list(map(description.param_type, range(description.nparams)))
+    indexes = tuple(index for index, oid in enumerate(parameter_oids) if oid in ARRAY_OIDS)
+    decoders = list(enumerate(map(get_decoder, type_oids)))
+    return Command(name, columns, type_oids, decoders, b"", indexes, parameter_oids)

@@ -62,6 +62,18 @@ class ServerError(StorageError):
         """A blocked apply cancels a trial, and the server reports some lock timeouts as cancellations."""
 
 
+class _StaleResultFields:
+    def error_field(self, code: int, /) -> bytes | None:
+        return {
+            int(pq.DiagnosticField.SQLSTATE): STALE_RESULT_TYPE.encode(),
+            int(pq.DiagnosticField.MESSAGE_PRIMARY): b"the columns of the result have changed",
+        }.get(code)
+
+
+def build_stale_result_error() -> ServerError:
+    return ServerError(_StaleResultFields(), was_queued=False)
+
+
 def describe_cause(error: StorageError) -> str:
     """Omit the server's detail, which holds row values."""
     return error.primary_message if isinstance(error, ServerError) else " ".join(str(error).split())

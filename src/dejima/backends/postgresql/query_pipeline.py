@@ -17,6 +17,7 @@ from dejima.backends.postgresql.connection import (
     Command,
     Connection,
     build_call,
+    check_columns,
     decode_rows,
     is_reusable,
 )
@@ -144,7 +145,9 @@ class QueryPipeline:
                 if not self._reader.may_reuse(query, type_oids):
                     self._retry_times[statement.sql] = math.inf
                     return
-                self._commands[statement.sql, type_oids] = connection.get_command(query.sql, type_oids)
+                self._commands[statement.sql, type_oids] = connection.get_command(
+                    query.sql, type_oids, needs_custom_plan=query.needs_custom_plan
+                )
                 self._queries[statement.sql] = query, literals
             finally:
                 connection.change_settings({"statement_timeout": f"{STATEMENT_TIMEOUT_SECONDS}s"})
@@ -197,7 +200,8 @@ class QueryPipeline:
         if result is None or result.status == pq.ExecStatus.PIPELINE_ABORTED:
             return None
         if result.status == pq.ExecStatus.TUPLES_OK and result.ntuples * result.nfields <= _MAX_VALUE_COUNT:
-            with suppress(StepError):
+            with suppress(StepError, ServerError):
+                check_columns(command, result)
                 rows = collect_result_rows(decode_rows(command, result)) if command.decoders else []
                 return build_result(command, rows, result.ntuples)
         self._postpone_statement(statement)

@@ -19,6 +19,7 @@ from dejima.backends.postgresql.errors import (
     ServerError,
     translate_error,
 )
+from dejima.backends.postgresql.plan_choice import PlanChooser
 from dejima.backends.postgresql.statements import (
     Query,
     build_query,
@@ -100,6 +101,7 @@ class PostgresqlReader:
         self._feed_schemas: list[Any] = []
         self._is_interrupted = False
         self._cancellation: StepError | None = None
+        self._needs_custom_plan = PlanChooser(schema.catalog).needs_custom_plan
         self._lifter = LiteralLifter(schema.catalog)
         self._has_fixed_types = lru_cache(CACHE_SIZE)(self._names_only_managed_tables)
         self.get_query = lru_cache(CACHE_SIZE)(self._build_query)
@@ -163,7 +165,7 @@ class PostgresqlReader:
             create_shared_view(connection, name, *self._undefined_views[name])
             del self._undefined_views[name]
         text, literals = self._lifter.lift_literals(sql) if lifts_literals else (sql, {})
-        return build_query(text), literals
+        return build_query(text, needs_custom_plan=self._needs_custom_plan(text)), literals
 
     def may_reuse(self, query: Query, type_oids: tuple[int, ...]) -> bool:
         """Return False if direct DDL could change the type that the server infers for a parameter."""
@@ -208,7 +210,12 @@ class PostgresqlReader:
             type_oids, arguments = encode_parameters(query.keys, statement.parameters | literals)
         except KeyError as error:
             raise StatementError("missing_parameter", f"parameter :{error.args[0]} has no value") from None
-        command = connection.get_command(query.sql, type_oids, may_reuse=self.may_reuse(query, type_oids))
+        command = connection.get_command(
+            query.sql,
+            type_oids,
+            may_reuse=self.may_reuse(query, type_oids),
+            needs_custom_plan=query.needs_custom_plan,
+        )
         connection.queue.append(BEGIN_QUERY)
         try:
             return build_result(command, *connection.execute_command(command, arguments, collect_result_rows))

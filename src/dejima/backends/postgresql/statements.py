@@ -43,6 +43,8 @@ class Query(Struct):
     """These three belong to `Auditor.get_scope`."""
     read_tables: frozenset[str] | None = None
     """None unless the statement is known to write nothing."""
+    needs_custom_plan: bool = False
+    """See `PlanChooser`."""
 
     def is_independent_of(self, operations: Sequence[Operation], start: int) -> bool:
         """Return whether it may run without `operations[start:]`. `audit_scope` must be current."""
@@ -52,10 +54,10 @@ class Query(Struct):
         return not any(operation[0] in tables for operation in operations[start:])
 
 
-def build_query(sql: str) -> Query:
+def build_query(sql: str, *, needs_custom_plan: bool = False) -> Query:
     numbers: dict[str, int] = {}
     text = replace_parameters(sql, "postgres", lambda name: f" ${numbers.setdefault(name, len(numbers) + 1)}")
-    return Query(text, tuple(numbers))
+    return Query(text, tuple(numbers), needs_custom_plan=needs_custom_plan)
 
 
 def describe_query(connection: Connection, query: Query) -> Command:

@@ -385,7 +385,9 @@ class TrialRunner(TrialState):
 
     def prepare_call(self, query: Query, parameters: Any) -> Call:
         type_oids, arguments = encode_parameters(query.keys, parameters)
-        return self.connection.get_command(query.sql, type_oids), arguments
+        return self.connection.get_command(
+            query.sql, type_oids, needs_custom_plan=query.needs_custom_plan
+        ), arguments
 
     def queue_claim_lock(self, query: Query) -> None:
         """Call this after `Auditor.get_scope`."""
