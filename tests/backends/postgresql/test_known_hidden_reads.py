@@ -32,10 +32,13 @@ def test_audit_covers_the_statements_own_table(open_member, expression):  # noqa
     assert "report" in auditor.find_scope(f"SELECT {expression} FROM report WHERE id = 1").reachable_tables
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the statement names no operand")
 def test_audit_covers_an_operand_that_only_a_star_selects(open_member):  # noqa: F811
     auditor = open_member(SCHEMA).database.pool.auditor
-    assert auditor.find_scope("WITH copied (a, b) AS (SELECT * FROM report) SELECT b::bytea FROM copied")
+    for source in ("SELECT * FROM report", "SELECT r.* FROM report AS r", "TABLE report"):
+        scope = auditor.find_scope(f"WITH copied (a, b) AS ({source}) SELECT b::bytea FROM copied")
+        assert "report" in scope.reachable_tables
+    assert auditor.find_scope("SELECT count(*), 2 * max(id) FROM report") is None
+    assert auditor.find_scope("SELECT * FROM cab") is None
 
 
 @pytest.mark.parametrize(("extension", "locks_table"), [("other", True), ("postgis", False), ("cube", False)])

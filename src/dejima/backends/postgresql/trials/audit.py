@@ -139,6 +139,8 @@ The operators and casts of PostGIS read only `spatial_ref_sys`, which is unmanag
 
 _WRITE_WORDS = ("insert", "update", "delete", "merge", "copy", "constraints")
 _TARGET_PREFIXES = {("insert", "into"), ("merge", "into"), ("delete", "from")}
+_STAR_PAIRS = {(word, "*") for word in ("select", "all", "distinct", "returning", ",", ".")}
+"""Each selects all columns, which an alias can then rename."""
 _STATEMENT_STARTS = {";", "begin", "then", "else", "loop", "atomic"}
 _UTILITY_WORDS = {
     *(
@@ -172,6 +174,7 @@ class Auditor:
         self._system_functions = schema.system_functions - {"pg_notify"}
         self._calls_notify = schema.calls_notify
         self._names_by_oid = {table.oid: name for name, table in schema.tables.items()}
+        self._column_names = {name: frozenset(table.columns) for name, table in schema.tables.items()}
         self._tables_by_word: dict[str, set[str]] = {}
         self._table_calls: dict[str, set[str]] = {}
         """By the unqualified name of a table or partition, the names that a write to it can reach."""
@@ -275,8 +278,11 @@ class Auditor:
         )
         calls_writer = not called.isdisjoint(_WRITE_WORDS)  # Its table may be newer than the peer's schema.
         may_bypass_capture = calls_writer or (is_write and self._has_unguarded_target(word_list, reached))
-        uses_operator = not reached.isdisjoint(code.operands) or any(map(reached.issuperset, code.symbols))
-        if any(map(reached.issuperset, code.implicit_operands)) or (
+        operands = reached
+        if "table" in words or not _STAR_PAIRS.isdisjoint(pairwise(word_list)):
+            operands = reached.union(*(self._column_names[name] for name in self._find_tables(reached)))
+        uses_operator = not operands.isdisjoint(code.operands) or any(map(reached.issuperset, code.symbols))
+        if any(map(operands.issuperset, code.implicit_operands)) or (
             uses_operator and any(map(reached.issuperset, code.explicit_symbols))
         ):
             reachable_tables = reachable_tables.union(
