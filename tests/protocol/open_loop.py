@@ -16,14 +16,14 @@ class InsertRow:
         return SqlAction("INSERT INTO entry VALUES (:id, 0)", {"id": number}).build_statement(number)
 
 
-def create_chain(groups, one_way_seconds, settings=None, delegates=False):
+def create_chain(groups, one_way_seconds, settings=None, delegates=False, seed=0):
     """In `groups`, "ab bc" means that a and b share the table, and so do b and c."""
     peers = {}
     for group in groups.split():
         for name in group:
             share = Share(group, "entry", "SELECT id, value FROM entry", delegate=delegates)
             peers.setdefault(name, [SCHEMA]).append(share)
-    scenario = create_rule_scenario(settings, options={"write_trace": None}, **peers)
+    scenario = create_rule_scenario(settings, options={"write_trace": None, "seed": seed}, **peers)
     scenario.cluster.network.conditions = Conditions(one_way_seconds, 1.2 * one_way_seconds, is_ordered=True)
     for process in scenario.cluster.peers.values():
         process.database.storage.adapter.audit_trial = lambda *_: None  # It reads all rows after each step.

@@ -105,13 +105,15 @@ def test_lost_machine_refuses_only_the_writes_that_need_it(refuses_connections):
     assert count_failures(scenario, affected) == {"peer_unreachable": len(affected)}
 
 
-def test_backlog_of_a_single_stall_commits_within_a_second():
-    scenario = create_chain("ab bc", 0.0025)
+@pytest.mark.parametrize("seed", range(8))
+def test_backlog_of_a_single_stall_commits_within_a_second(seed):
+    scenario = create_chain("ab bc", 0.0025, seed=seed)
     run_load(scenario, "ac", InsertRow(), 100, 0.5)
     scenario.nodes["c"].pause()
     writes = run_load(scenario, "c", InsertRow(), 50, 1.8)
     scenario.nodes["c"].resume()
-    writes += run_load(scenario, "ac", InsertRow(), 100, 0.5)
+    # At this instant no message can have told a that c answers again, so c takes the first write.
+    writes += run_load(scenario, "ca", InsertRow(), 100, 0.5)
 
     scenario.run_for(0.1)
 

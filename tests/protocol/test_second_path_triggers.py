@@ -55,12 +55,18 @@ def test_update_does_not_reinsert_a_row_that_a_trigger_deleted():
     trigger = "CREATE TRIGGER sell AFTER INSERT ON sale BEGIN DELETE FROM item WHERE id = new.item_id; END;"
     sales = Share("entries", "entry", "SELECT id, item_id AS value, amount AS flag FROM sale")
     items = Share("items", "entry", "SELECT id, y AS value, z AS flag FROM item")
-    scenario = create_rule_scenario(
-        columns=COLUMNS, a=(schema, sales, items), b=(schema + trigger, sales, items)
-    )
-    actions = SqlAction("INSERT INTO sale VALUES (1, 1, 5)"), SqlAction("UPDATE item SET y = 1")
+    for seed in range(12):  # The outcome depends on whether the two groups' deltas share a trial.
+        scenario = create_rule_scenario(
+            columns=COLUMNS,
+            options={"seed": seed},
+            a=(schema, sales, items),
+            b=(schema + trigger, sales, items),
+        )
+        actions = SqlAction("INSERT INTO sale VALUES (1, 1, 5)"), SqlAction("UPDATE item SET y = 1")
 
-    status = scenario.wait_for_status(scenario.submit_transaction("a", *actions))
-    scenario.run_for(0.1)
+        status = scenario.wait_for_status(scenario.submit_transaction("a", *actions))
+        scenario.run_for(0.1)
 
-    assert scenario.select_rows("b", "SELECT x FROM item") == ([] if status is Status.COMMITTED else [(0,)])
+        assert scenario.select_rows("b", "SELECT x FROM item") == (
+            [] if status is Status.COMMITTED else [(0,)]
+        )
