@@ -40,6 +40,8 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
     read_tokens: tuple[str, ...] = ()
     token_directory: str | None = None
     """Has the files of further tokens. A launch file omits those, so that SIGHUP can add and revoke them."""
+    token_digest: str = ""
+    """Of those tokens when the launch file was written, so that `reconfigure` notices a change."""
     client_certificate_file: str | None = None
     """With `client_private_key_file`, turns on TLS for the client ports."""
     client_private_key_file: str | None = None
@@ -57,6 +59,7 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
             write_tokens=self.write_tokens + read_tokens(Path(directory, WRITE_TOKEN_FILE_NAME), {}),
             read_tokens=self.read_tokens + read_tokens(Path(directory, READ_TOKEN_FILE_NAME), {}),
             token_directory=None,
+            token_digest="",
         )
 
     def describe_rules(self) -> object:

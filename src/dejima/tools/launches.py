@@ -1,6 +1,7 @@
 """Turns a cluster's plan into the launch file of each node on this host."""
 
 import os
+from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
@@ -129,5 +130,6 @@ class LaunchFactory:
             client_private_key_file=fields["private_key_file"] if plan.has_client_tls(replica) else None,
             **fields,
         )
-        launch.add_file_tokens()  # The command reports an invalid file before any node reads it.
-        return launch
+        loaded = launch.add_file_tokens()
+        digest = sha256(repr((loaded.write_tokens, loaded.read_tokens)).encode()).hexdigest()
+        return msgspec.structs.replace(launch, token_digest=digest)
