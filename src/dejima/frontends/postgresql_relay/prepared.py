@@ -132,7 +132,7 @@ class PreparedStatements:
         """Relay `command` after the peer's `calls`. Without `executes`, omit its Query or Execute message."""
         if command.is_simple:
             if executes:
-                if self._backend.status != wire.FAILED or prepared.statement.savepoint_name:
+                if self._backend.status != wire.FAILED or prepared.statement.keyword == "rollback":
                     self.portals.pop(b"", None)  # The Query replaces it.
                 await self._channel.relay_messages(command.execution, calls)
                 command.has_completed = True
