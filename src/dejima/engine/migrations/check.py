@@ -1,6 +1,6 @@
 """Checks that a member's migration.sql changes no shared table. Nothing else may write meanwhile."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
 from functools import partial
 from importlib import import_module
@@ -26,18 +26,14 @@ from dejima.sql.tokens import Tokens, split_statements, split_words
 _LAZY_MODULES = {
     "sqlite": ("dejima.backends.sqlite.database",),
     "postgres": (
+        "dejima.backends.postgresql.schema.affected_views",
         "dejima.backends.postgresql.schema.indexes",
         "dejima.backends.postgresql.schema.migration_check",
     ),
 }
-_STORED_CODE_SQL = {
-    "sqlite": "SELECT sql FROM sqlite_schema WHERE type = 'view'",
-    "postgres": "SELECT prosrc FROM pg_proc WHERE oid >= 16384 AND prorettype <> 'trigger'::regtype "
-    "AND pronamespace <> 'dejima_internal'::regnamespace",
-}
-"""The code that a view can call and whose names are resolved at each use."""
 _CLOCK_FUNCTIONS = frozenset(("now", "current_date", "current_time", "current_timestamp", "clock_timestamp"))
-_WRITTEN_TABLES_SQL = "SELECT relid FROM pg_stat_xact_user_tables WHERE n_tup_ins + n_tup_upd + n_tup_del > 0"
+
+_StreamRows = Callable[[str], Iterable[Row]]
 
 
 def check_migration(
@@ -88,8 +84,10 @@ class _Check:
         self._constraints = list(_list_constraints(alliance, config, self.catalog, self.changed_tables))
 
     def list_edited_views(self, views: list[MigrationView]) -> list[tuple[str, str]]:
+        build_view_test = self._prepare_view_test()
         with closing(ReadSnapshot(self._database_url, {}, self.logged_script)) as snapshot:
-            views = self._list_affected_views(snapshot, views)
+            is_affected = build_view_test(snapshot.stream_rows)
+            views = [view for view in views if is_affected(view.sql)]
             for label, sql in self._constraints:
                 if list(snapshot.stream_rows(sql)):
                     raise DejimaError(f"it would violate {label}")
@@ -128,16 +126,24 @@ class _Check:
         elif function := find_volatile_function(path, self._script):
             raise DejimaError(f"{function} would give another result {advice}")
 
-    def _list_affected_views(self, migrated: ReadSnapshot, views: list[MigrationView]) -> list[MigrationView]:
-        """Omit a view if the script writes no row, and adds only names that the view does not use."""
-        dialect = self._dialect
+    def _prepare_view_test(self) -> Callable[[_StreamRows], Callable[[str], bool]]:
+        """Return a function that takes the migrated database, and tells whether a view may differ."""
+        if self._dialect != "postgres":
+            return self._build_sqlite_view_test
+        from dejima.backends.postgresql.schema.affected_views import CatalogState, build_view_test
+
+        with closing(ReadSnapshot(self._database_url, {})) as snapshot:
+            return partial(build_view_test, CatalogState(snapshot.stream_rows))
+
+    def _build_sqlite_view_test(self, stream_rows: _StreamRows) -> Callable[[str], bool]:
+        """A view is unaffected if the script only adds names that neither it nor any SQL view uses."""
         names = self._added_names | {"natural", "*"}
-        if None in names or (dialect == "postgres" and list(migrated.stream_rows(_WRITTEN_TABLES_SQL))):
-            return views
-        stored_code = [sql for (sql,) in migrated.stream_rows(_STORED_CODE_SQL[dialect])]
-        if not all(names.isdisjoint(split_words(sql, dialect)) for sql in stored_code):
-            return views
-        return [view for view in views if not names.isdisjoint(split_words(view.sql, dialect))]
+
+        def uses_names(sql: str) -> bool:
+            return not names.isdisjoint(split_words(sql, "sqlite"))
+
+        sql_views = [sql for (sql,) in stream_rows("SELECT sql FROM sqlite_schema WHERE type = 'view'")]
+        return (lambda _: True) if None in names or any(map(uses_names, sql_views)) else uses_names
 
     def _select_query(self, view: MigrationView) -> str:
         """Prefer the agreed view. An edit that changes its rows on purpose then goes through a switch."""
