@@ -74,12 +74,24 @@ def test_rule_that_reads_a_removed_shared_table_is_refused(open_member, reinstal
     on_update = "UPDATE item SET value = new.value WHERE id = old.id AND EXISTS (SELECT 1 FROM G1_t)"
     member = open_member(SCHEMA, define_owner_share(0, on_update=on_update), define_owner_share(1))
     config = member.config
+    assert reinstall(member, {}) == ["g0", "g1"]
 
     with pytest.raises(ConfigurationError, match=r"g0\.t\]\.on_update"):
         reinstall(member, {1: None})
 
     member.config = config
     member.open()
+
+
+def test_client_writes_an_unchanged_shared_table(open_member, reinstall):
+    member = open_member(SCHEMA, *map(define_owner_share, range(2)))
+    assert reinstall(member, {1: define_owner_share(1, on_delete="reject")[0]}) == ["g1"]
+
+    statement = "UPDATE g0_t SET value = 7"
+    if refusal := member.get_refusal(statement):  # PostgreSQL defines the views now, and a peer tries again.
+        assert refusal.code == "database_busy"
+
+    assert member.commit_statements(statement).changes == {"g0": [("t", (1,), (1, 0), (1, 7))]}
 
 
 def test_other_schema_compiles_all_shares(open_member, reinstall):

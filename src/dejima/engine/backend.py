@@ -45,8 +45,16 @@ class Backend(Protocol):
     @property
     def store(self) -> CommitStore: ...
 
-    def define_shared_table(self, name: str, columns: dict[str, Any], select_sql: str) -> None:
-        """Let SQL read `name`, and report client writes to it as `ViewWrite`s. `columns` has their types."""
+    def define_shared_table(self, name: str, columns: dict[str, Any], select_sql: str) -> Any:
+        """Let SQL read `name`, and report client writes to it as `ViewWrite`s. `columns` has their types.
+
+        Return the `description` for `restore_shared_table`.
+        """
+
+    def restore_shared_table(
+        self, name: str, columns: dict[str, Any], select_sql: str, description: Any
+    ) -> None:
+        """Like `define_shared_table` on an unchanged schema, without a query. Only trials may name it."""
 
     def prepare_rule(self, sql: str) -> Any:
         """Validate one statement with `:name` parameters, and return what `fetch_rows` takes for it."""

@@ -1,6 +1,7 @@
 """Keeps the compiled form of a member's shares, so that a change of its rules compiles only what changed."""
 
-from typing import NamedTuple
+import re
+from typing import Any, NamedTuple
 
 from msgspec import structs
 
@@ -16,7 +17,10 @@ class CompiledShare(NamedTuple):
     share: Share
     table: SharedTable
     plan: ViewPlan
+    description: Any
+    """The result of `Backend.define_shared_table`."""
     putback: Putback
+    prepared_putback: Putback
     claim_statements: list[str]
     """The SQL of the putback's claims, which change the locks of other statements once they are compiled."""
 
@@ -33,16 +37,19 @@ class ShareCache:
     ) -> dict[str, CompiledShare]:
         """Return the unchanged ones of `shares`. `catalog` has only the member's own tables and views.
 
-        A start checks everything again. A Datalog putback has state, and other rules may name a shared table.
+        A start checks everything again. A Datalog putback has state. A rule that names a shared table needs
+        both shares compiled.
         """
         if not config.is_serving or self._key != _build_key(config, catalog):
             return {}
-        unchanged = {name: each for name, each in self._shares.items() if shares.get(name) == each[:2]}
-        changed_names = (self._shares.keys() | shares.keys()) - unchanged.keys()
+        sql_names = shares.keys() | self._shares.keys()
+        references = {name: _find_names(share, sql_names) for name, (share, _) in shares.items()}
+        referenced_names = set().union(*references.values())
         return {
             name: each
-            for name, each in unchanged.items()
-            if not each.share.datalog and not any(map(_join_rules(each.share).__contains__, changed_names))
+            for name, each in self._shares.items()
+            if shares.get(name) == each[:2]
+            and not (each.share.datalog or references[name] or name in referenced_names)
         }
 
     def store_shares(self, config: PeerConfig, catalog: Catalog, shares: dict[str, CompiledShare]) -> None:
@@ -55,9 +62,11 @@ def _build_key(config: PeerConfig, catalog: Catalog) -> object:
     return config.name, config.file, structs.replace(catalog, management_reasons={}, warnings=())
 
 
-def _join_rules(share: Share) -> str:
+def _find_names(share: Share, sql_names: set[str]) -> set[str]:
     texts = (share.on_insert, share.on_update, share.on_delete, *(rule.when for rule in share.reject))
-    return " ".join(filter(None, (*texts, *share.policy.values()))).lower()
+    return sql_names.intersection(
+        re.findall(r"\w+", " ".join(filter(None, (*texts, *share.policy.values()))).lower())
+    )
 
 
 SHARE_CACHE = ShareCache()

@@ -34,7 +34,13 @@ class SharedView:
     """One shared table as this member's view shows it. Rows are canonical unless they are called raw."""
 
     def __init__(
-        self, share: Share, shared_table: SharedTable, plan: ViewPlan, putback: Putback, executor: SqlExecutor
+        self,
+        share: Share,
+        shared_table: SharedTable,
+        plan: ViewPlan,
+        putback: Putback,
+        prepared_putback: Putback,
+        executor: SqlExecutor,
     ) -> None:
         self.group = share.group
         self.table = share.table
@@ -42,7 +48,7 @@ class SharedView:
         self.shared_table = shared_table
         self.plan = plan
         self.putback = putback
-        self.prepared_putback = prepare_putback(putback, shared_table, executor.backend.catalog.dialect)
+        self.prepared_putback = prepared_putback
         self.reject_checks: tuple[RejectCheck, ...] = ()
         self.preconditions: tuple[RejectCheck, ...] = ()
         """The `reject` rules with `timing = "before"`. `reject_checks` has the others."""
@@ -209,21 +215,25 @@ def compile_shares(
     reusable = SHARE_CACHE.find_reusable(
         config, member_catalog, {get_sql_name(each[0]): each for each in shares}
     )
-    plans = []
+    plans: list[tuple[ViewPlan, Any]] = []
     for share, table in shares:
-        if cached := reusable.get(get_sql_name(share)):
-            _define_shared_table(backend, share, table, cached.plan, config.file)
-        plans.append(
-            cached.plan if cached else _compile_view(backend, share, table, member_catalog, config.file)
-        )
+        if cached := reusable.get(name := get_sql_name(share)):
+            sql = _add_to_catalog(backend.catalog, share, table, cached.plan, config.file)
+            backend.restore_shared_table(name, table.columns, sql, cached.description)
+            plans.append((cached.plan, cached.description))
+        else:
+            plans.append(_compile_view(backend, share, table, member_catalog, config.file))
     executor = SqlExecutor(
         backend, [get_sql_name(share) for share in config.shares], backend.catalog.unmanaged_tables
     )
     views, compiled = {}, {}
-    for (share, table), plan in zip(shares, plans, strict=True):
-        cached = reusable.get(name := get_sql_name(share))
-        putback = cached.putback if cached else compile_putback(share, table, backend.catalog, config.file)
-        view = views[name] = SharedView(share, table, plan, putback, executor)
+    for (share, table), (plan, description) in zip(shares, plans, strict=True):
+        if cached := reusable.get(name := get_sql_name(share)):
+            putback, prepared = cached.putback, cached.prepared_putback
+        else:
+            putback = compile_putback(share, table, backend.catalog, config.file)
+            prepared = prepare_putback(putback, table, backend.catalog.dialect)
+        view = views[name] = SharedView(share, table, plan, putback, prepared, executor)
         if cached:  # Its other statements are compiled at their first use.
             statements = [(_get_view_key(share), sql) for sql in cached.claim_statements]
         else:
@@ -236,7 +246,7 @@ def compile_shares(
                     claim_statements.append(sql)
             except StepError as error:
                 raise _build_rule_error(config.file, key, error) from None
-        compiled[name] = CompiledShare(share, table, plan, putback, claim_statements)
+        compiled[name] = CompiledShare(share, table, plan, description, putback, prepared, claim_statements)
         view.reject_checks, view.preconditions = (
             compile_reject_checks(putback, table, backend.catalog.dialect, are_preconditions=flag)
             for flag in (False, True)
@@ -253,7 +263,7 @@ def compile_shares(
 
 def _compile_view(
     backend: Backend, share: Share, table: SharedTable, catalog: Catalog, file: str
-) -> ViewPlan:
+) -> tuple[ViewPlan, Any]:
     """Check the view of `share` against the member's own `catalog`, and define its shared table."""
 
     def run_query(sql: str) -> list[Row]:
@@ -265,15 +275,16 @@ def _compile_view(
         raise ConfigurationError(file, key, cause, "read it in a putback or a rule")
     try:
         plan = compile_view(sql, table, catalog, run_query, file, key)
+        sql = _add_to_catalog(backend.catalog, share, table, plan, file)
+        description = backend.define_shared_table(get_sql_name(share), table.columns, sql)
     except StepError as error:
         raise _build_rule_error(file, key, error) from None
-    _define_shared_table(backend, share, table, plan, file)
     columns = (column for name in plan.list_tables() for column in catalog.tables[name].columns)
     has_collations = catalog.dialect == "postgres" and any(each.collation for each in columns)
     if has_collations and (function := find_collation_conflict(get_sql_name(share), run_query)):
         cause = f"the view passes text of different collations to {function}, which fails on evaluation"
         raise ConfigurationError(file, key, cause, "add COLLATE to one operand")
-    return plan
+    return plan, description
 
 
 def _get_view_key(share: Share) -> str:
@@ -284,19 +295,15 @@ def _build_rule_error(file: str, key: str, error: StepError) -> ConfigurationErr
     return ConfigurationError(file, key, error.detail or error.message, "correct the SQL for this database")
 
 
-def _define_shared_table(
-    backend: Backend, share: Share, table: SharedTable, plan: ViewPlan, file: str
-) -> None:
-    name, catalog = get_sql_name(share), backend.catalog
+def _add_to_catalog(catalog: Catalog, share: Share, table: SharedTable, plan: ViewPlan, file: str) -> str:
+    """Return the SELECT of the shared table."""
+    name = get_sql_name(share)
     if name in catalog.tables or name in catalog.views:
         cause = f"the name {name} of this shared table is already in use"
         raise ConfigurationError(file, _get_view_key(share), cause, "rename the other table or view")
     sql = _add_collations(plan, table) if catalog.dialect == "sqlite" else plan.scan_sql
-    try:
-        backend.define_shared_table(name, table.columns, sql)
-    except StepError as error:
-        raise _build_rule_error(file, _get_view_key(share), error) from None
     catalog.views[name] = sql
+    return sql
 
 
 def _add_collations(plan: ViewPlan, table: SharedTable) -> str:

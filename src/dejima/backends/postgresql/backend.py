@@ -117,13 +117,19 @@ class PostgresqlBackend:
         assert isinstance(runner, TrialRunner)
         return runner
 
-    def define_shared_table(self, name: str, columns: dict[str, Any], select_sql: str) -> None:
+    def define_shared_table(self, name: str, columns: dict[str, Any], select_sql: str) -> list[int]:
         with _translate_errors(), self._pool.use_connection() as connection:
             type_oids = self._describe_query(connection, build_query(select_sql)).type_oids
             time_zone = (connection.libpq.parameter_status(b"TimeZone") or b"").decode()
             for (column, column_type), type_oid in zip(columns.items(), type_oids, strict=True):
                 check_shared_type(column, column_type, type_oid, time_zone)
             self._pool.define_shared_view(name, list(columns), select_sql, type_oids)
+        return type_oids
+
+    def restore_shared_table(
+        self, name: str, columns: dict[str, Any], select_sql: str, description: list[int]
+    ) -> None:
+        self._pool.declare_shared_view(name, list(columns), select_sql, description)
 
     def prepare_rule(self, sql: str) -> Query:
         query = build_query(sql, needs_custom_plan=self._needs_custom_plan(sql))

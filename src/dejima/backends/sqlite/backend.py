@@ -126,6 +126,11 @@ class SqliteBackend:
 
     def define_shared_table(self, name: str, columns: dict[str, Any], select_sql: str) -> None:
         self.prepare_rule(select_sql)
+        self.restore_shared_table(name, columns, select_sql, None)
+
+    def restore_shared_table(
+        self, name: str, columns: dict[str, Any], select_sql: str, description: None
+    ) -> None:
         self._shared_views[name] = self._undefined_views[name] = (list(columns), select_sql)
 
     def define_named_views(self, sql: str) -> None:

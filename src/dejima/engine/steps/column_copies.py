@@ -89,9 +89,7 @@ class ColumnCopyRunner:
         copy = find_column_copy(view.putback, view.shared_table, self._backend.catalog)
         if copy is None or view.putback.amended_columns:
             return None
-        if any(
-            self._runner.partial_inputs.find_hiding_groups(view, each) for each in self._runner.views.values()
-        ):
+        if self._runner.partial_inputs.has_hiding_groups(view):
             return None
         table = copy.table.name
         projections = self._runner.maintainer.get_complete_projections(table)

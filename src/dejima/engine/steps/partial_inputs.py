@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from functools import cache, lru_cache, partial
+from functools import cache, cached_property, lru_cache, partial
 from itertools import product
 from operator import itemgetter
 from typing import NamedTuple
@@ -64,6 +64,24 @@ class PartialInputAnalysis:
         writers, siblings = self._get_writers(source, target, _NO_WRITES)
         writers |= self._get_other_row_writers(source, target, True)
         return frozenset(each.group for each in writers | siblings)
+
+    def has_hiding_groups(self, source: SharedView) -> bool:
+        """Return whether `find_hiding_groups` has a result for any target."""
+        return any(self.find_hiding_groups(source, target) for target in self._representative_targets)
+
+    @cached_property
+    def _representative_targets(self) -> list[SharedView]:
+        """The views of three groups, among all with the same cells. A hub can have a thousand of those.
+
+        Such targets differ only in that each excuses the writers of its own group, and one may be the source.
+        No writer is excused by both of the others.
+        """
+        classes: dict[object, dict[str, list[SharedView]]] = {}
+        for view, shown_cells in self._shown_cells.items():
+            cells = frozenset(shown_cells), self._hiding_cells[view], view.plan.output_columns
+            groups = classes.setdefault((*cells, view.base_tables, self._multirow_tables[view]), {})
+            groups.setdefault(view.group, []).append(view)
+        return [view for groups in classes.values() for views in list(groups.values())[:3] for view in views]
 
     def _find_other_row_writers(
         self, source: SharedView, target: SharedView, includes_outputs: bool

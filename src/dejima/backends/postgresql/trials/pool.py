@@ -91,6 +91,14 @@ class RunnerPool:
             create_shared_view(runner.connection, name, columns, select_sql)
         self.shared_views[name], self._view_type_oids[name] = (columns, select_sql), type_oids
 
+    def declare_shared_view(
+        self, name: str, columns: list[str], select_sql: str, type_oids: list[int]
+    ) -> None:
+        """Like `define_shared_view`, but a connection gets the view once a trial needs any."""
+        for runner in self.runners:
+            runner.lacks_views = True
+        self.shared_views[name], self._view_type_oids[name] = (columns, select_sql), type_oids
+
     def acquire_runner(self) -> TrialRunner:
         """Return the oldest unused runner, whose caches are the warmest."""
         switches_role, last_runner = _switches_role.get(), self._last_released_runner
