@@ -1,0 +1,72 @@
+# Digests that the database computes
+
+## Problem
+
+At 40 million rides, the dispatchers were ready 6 to 12 minutes after their databases were loaded, and a comparison of all
+copies took 4 minutes. `dispatcher_1` has 10.9 million rides, which its 46 large views show as 35 million rows. It scanned the table once
+per view, and hashed each row in Python on one core. It also answered status requests meanwhile, so `cluster up` saw no loading
+peer and exited 1.
+
+## The limit
+
+PostgreSQL 15, one process, on a machine that other work kept busy. Microseconds per row are from a table of a million rides.
+
+| Work | Cost |
+|---|---|
+| A bare scan of `ride` (1.7 GB, cached) with a filter | 1.3 s |
+| The same, joined with `vehicle` | 4.2 s |
+| `sha256` or `md5` of 8 bytes | 0.8 and 0.9 us |
+| 8 integers as text; as `record_send` | 0.5; 0.6 us |
+| `jsonb`, a timestamp or an escaped text as text | 0.2 to 0.3 us each |
+
+The views have three shapes, so reading takes about 10 s of CPU time, or 1.2 s on 8 cores. One scan per view would take about 170 s.
+No built-in function hashes a row for less than about 1.6 us, which makes 56 s, or **8 s on 8 cores** with the reading.
+
+## Options
+
+| Hash of a row of 12 columns | us per row | |
+|---|---|---|
+| `hash_record_extended` | Not measured | Unsound for this purpose: the hash of a `numeric` ignores its sign, and that of a `bigint` folds it to 32 bits. |
+| `hashtextextended` of the values' text | 1.6 | Python has no fast equivalent, so mixed groups would need a second scheme, and members a negotiation. |
+| The same over `record_send` | 1.9 | I expected the binary form to be much cheaper than text. Each value still costs an allocation and a call. |
+| `md5` of the text | 2.6 | Unavailable in FIPS mode |
+| **`sha256` of the text** | 2.8 | Chosen: one scheme for all databases |
+
+The text is a JSON array, because `msgspec` produces that in one call for a SQLite member. Only floats, timestamps and JSON values need Python
+work per value there. A single integer key is hashed with three arithmetic operations instead of a second SHA-256.
+
+SQL cannot check everything that `canonicalize_value` does. Each type therefore has a conservative test of validity, and a view with a row
+that fails it is read in Python, which gives the same digests and the same error message.
+
+**One scan for sibling views.** Grouping by the views' conditions would evaluate 60 comparisons per row twice. The query instead groups by
+the columns that the conditions read, and tests the conditions once per group. That is exact only for equalities, so other views get their own scan.
+
+**The planner.** It expects as many groups as the key has values, although the residue has only 1,024. For the narrowest view it then chose
+a serial plan, which took 36 s against 5 s. Disabling sorts did not help. A subquery that cannot be flattened hides the statistics.
+
+**One snapshot for many groups.** Sharing a scan needs one snapshot, so a verification now covers up to 64 groups of its initiator.
+Caching digests by position would have worked only while nothing commits.
+
+**The hourly comparison does the opposite.** A peer cannot lower the priority of a database process, and a snapshot of 90 s triples the
+p99 of a hot row. So each member scans for one group at a time, without parallel workers, and then pauses as long. That costs more CPU time
+in total, but never more than one core.
+
+**Stored checksums.** Only `GroupRecord.checksum` survives an upgrade. It matters only for a member that has not yet seen its group's first start.
+That member finds it different, and goes through a switch, which compares the copies with the new digests.
+
+## Results
+
+Full-size databases, with 8 parallel workers, in single runs on the busy machine:
+
+| Member | View rows | Seconds | CPU seconds of PostgreSQL |
+|---|---|---|---|
+| `dispatcher_1` | 35 million | 25 | 188 |
+| `fleet_1` | 11 million | 10 | 79 |
+| `app_1` | 10 million | 8 | 63 |
+
+That is three times the limit. The scanning process used under 1 s.
+
+## What remains
+
+- A SQLite member still hashes each view in Python, on one core.
+- The hashing is the cost now, not the reading. Each row passes through about 60 function calls in PostgreSQL's expression interpreter.
