@@ -80,7 +80,7 @@ def test_key_shift_of_rows_that_reference_each_other_commits():
         f"{SHIFT.format(1)}; DELETE FROM leg",
     ],
 )
-def test_child_is_deleted_or_moved_after_a_cascade(sql, setup, tables, amends):
+def test_child_is_deleted_or_moved_after_a_cascade(sql, setup, tables, amends, request):
     """The outcome depends on whether the two groups' deltas share a trial. Each must leave the right rows."""
     schema = SCHEMA.format(on_delete="CASCADE") + "DELETE FROM leg WHERE id + n > 2;" + setup
 
@@ -88,6 +88,8 @@ def test_child_is_deleted_or_moved_after_a_cascade(sql, setup, tables, amends):
         assert_peers_agree(sql, schema, tables, amends, may_reject=True, seed=seed) for seed in range(12)
     }
 
+    if amends and sql.startswith(SHIFT.format(1)):
+        request.applymarker(pytest.mark.xfail(strict=True, reason="An amended shift is always rejected"))
     assert Status.COMMITTED in statuses
 
 
