@@ -49,15 +49,22 @@ class Recorder:
         with self._stop_time_file.open("r+b") as file:
             file.write(struct.pack("2d", *stop_times))
         wait_until(lambda: time.monotonic() > stop_times[1])
-        self.wait_until_idle()
+        self._wait_until_idle()
 
     def record_action(self, action):
         """Run `action`, wait until all its work has ended, and return the record of that work."""
         log_file = self._server_directory / "server.log"
         trace_offset, log_offset = self._trace_file.stat().st_size, log_file.stat().st_size
         action()
-        self.wait_until_idle(trace_offset)
+        self._wait_until_idle(trace_offset)
         return _format_record(self._read_events(trace_offset), log_file.read_bytes()[log_offset:].decode())
+
+    def run_until_blocked(self, start_request):
+        """Call `start_request`, and wait until that request has reached a node and can get no further."""
+        trace_size = self._trace_file.stat().st_size
+        start_request()
+        wait_until(lambda: self._trace_file.stat().st_size > trace_size)
+        self._wait_until_idle()
 
     def _read_events(self, offset):
         lines = self._trace_file.read_bytes()[offset:].split(b"\n")[:-1]
@@ -66,7 +73,7 @@ class Recorder:
             for pid, *fields in map(json.loads, lines)
         ]
 
-    def wait_until_idle(self, trace_offset=None):
+    def _wait_until_idle(self, trace_offset=None):
         """Wait until every thread sleeps, and all work traced after `trace_offset` has ended."""
 
         def is_idle():

@@ -23,7 +23,6 @@ from dejima.verification.bench.gimlet.templates import get_statements
 from dejima.verification.bench.parameters import DatabaseKind, GimletParameters, Profile
 from tests.costs.recorder import SERVER_SETTINGS, Recorder
 from tests.support.alliances import GENEROUS_SETTINGS
-from tests.support.clusters import wait_until
 
 RECORD_DIRECTORY = Path(__file__).with_name("records")
 PARAMETERS = GimletParameters(
@@ -84,12 +83,9 @@ class Writer:
                 cluster.pause_node(witness)
                 stack.callback(cluster.resume_node, witness)
             for _ in range(HOT_WRITE_COUNT):
-                writes.append(executor.submit(self.write_hot_row))
-                wait_until(lambda: cluster.get_status("app_1")["open_request_count"] == len(writes))
-                recorder.wait_until_idle()
+                recorder.run_until_blocked(lambda: writes.append(executor.submit(self.write_hot_row)))
         for write in writes:
             write.result()
-        assert cluster.get_status("app_1")["hot_keys"]
 
     def _create_ride(self):
         ride_id, zone = next(self._ride_ids), self._zones.pop()
@@ -163,3 +159,7 @@ def test_booking_takes_seven_hops_and_one_trial_at_the_dispatcher(records, name)
     [section] = [each for each in records[name].split("\n\n") if each.startswith("dispatcher_1\n")]
     assert "hop 7: then app_1 replies committed\n" in records[name]
     assert re.findall(r"trial_count=(\d+)", section) == ["1"]
+
+
+def test_hot_write_is_delegated(records):
+    assert records["hot_write"].startswith("hop 1: app_1 -> dispatcher_1 Delegate\n")
