@@ -54,6 +54,8 @@ class Channel:
         """The session waits for the client's next request."""
         self.is_relaying = False
         """The backend runs a command of the client."""
+        self.is_cleaning_up = False
+        """That command only releases something in an explicit block. Drivers discard its errors."""
         self.flush_count = 0
         self.request = Request([], False)
         self.copy_checksum = 0

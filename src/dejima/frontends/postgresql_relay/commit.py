@@ -75,7 +75,7 @@ class Committer:
             return await self._end_read_only(transaction)
         if transaction.transcript.is_repetition():
             return await self._commit_repetition(transaction)
-        if transaction.has_unlocked_reads:
+        if transaction.effects.has_unlocked_reads:
             raise build_unsupported_error(
                 "a transaction that was read-only or imported a snapshot cannot write"
             )
@@ -84,24 +84,26 @@ class Committer:
         await transaction.fill_held_cursors()
         read_table = ""
         if (
-            transaction.has_effect
-            and not transaction.exempt_table
+            transaction.effects.has_effect
+            and not transaction.effects.exempt_table
             and (await transaction.get_modes()).is_serializable
         ):
             call = self._backend.wrap_in_utf8(calls.FIND_UNMANAGED_READ)
             for (name,) in await self._channel.run_calls(call):
                 read_table = (name or b"").decode(errors="replace")
-        if self._state.database.deferred_sql or transaction.has_unmanaged_writes():
+        if self._state.database.deferred_sql or transaction.effects.has_unmanaged_writes():
             await transaction.run_deferred_work()
-        has_unmanaged_rows = bool(transaction.exempt_table)  # A deferred trigger may have written them.
-        transaction.exempt_table = transaction.exempt_table or read_table
+        has_unmanaged_rows = bool(
+            transaction.effects.exempt_table
+        )  # A deferred trigger may have written them.
+        transaction.effects.exempt_table = transaction.effects.exempt_table or read_table
         await self._commit_operations(
             transaction, has_unmanaged_rows=has_unmanaged_rows, has_unmanaged_reads=bool(read_table)
         )
 
     async def _end_read_only(self, transaction: Transaction) -> None:
         """Roll back the transaction of a read-only token, unless it has changed its own session."""
-        if not transaction.has_session_effect:
+        if not transaction.effects.has_session_effect:
             await self._channel.run_calls(calls.ROLLBACK)
         elif await self._channel.run_calls(calls.SET_READ_ONLY, _FIND_TRANSACTION_ID):
             raise SqlError(errors.READ_ONLY_SQL_TRANSACTION, "cannot commit a write: the token is read-only")
@@ -112,7 +114,7 @@ class Committer:
         """Commit the commands of a repetition that only change the session. No other has run."""
         transaction.transcript.check_requests()
         await self._channel.run_calls(_DISCARD_SEQUENCES, calls.COMMIT)
-        if transaction.has_session_effect:
+        if transaction.effects.has_session_effect:
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPETITION_MESSAGE, "status=committed")
 
     async def _commit_operations(
@@ -120,7 +122,7 @@ class Committer:
     ) -> None:
         """Unless the transaction did more than change rows, it rolls back and becomes an ordinary step."""
         key, locks, transcript = transaction.key, transaction.locks, transaction.transcript
-        stays_open = transaction.has_effect or transaction.holds_locks or bool(transaction.exempt_table)
+        stays_open = transaction.effects.needs_backend_commit()
         work = transcript.build_work() if key else Captured([], [])
         work.needs_prepare, work.has_unmanaged_reads = has_unmanaged_rows, has_unmanaged_reads
         self._backend.has_prepared = False
@@ -145,18 +147,24 @@ class Committer:
         )
         has_committed = await self._reclaim_backend() if stays_open else None
         if outcome.error is not None and outcome.error.code == PREPARE_REFUSED:
-            raise _build_prepare_error(transaction.exempt_table, outcome.error)
+            raise _build_prepare_error(transaction.effects.exempt_table, outcome.error)
         try:
             check_outcome(outcome)
         except SqlError as error:
-            if self._backend.has_prepared and transaction.has_effect:  # The backend has kept its settings.
+            if (
+                self._backend.has_prepared and transaction.effects.has_effect
+            ):  # The backend has kept its settings.
                 raise FatalError(error.sqlstate, str(error)) from None
             raise
         if key:
             transcript.check_results(outcome.results)
-        if has_committed is False and transaction.has_effect:
+        if has_committed is False and transaction.effects.has_effect:
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPLAY_MESSAGE, "status=committed")
-        if key and not (has_committed or self._backend.has_prepared) and transaction.has_session_effect:
+        if (
+            key
+            and not (has_committed or self._backend.has_prepared)
+            and transaction.effects.has_session_effect
+        ):
             if transcript.responses is not None and not transcript.is_sent and get_responses(outcome.results):
                 raise RepeatedKeyError(outcome.results)
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPETITION_MESSAGE, "status=committed")
@@ -169,7 +177,7 @@ class Committer:
         )
         if migration.is_unmanaged and not transaction.key:
             return await migration.commit_in_backend()
-        if transaction.has_effect or transaction.exempt_table:
+        if transaction.effects.has_effect or transaction.effects.exempt_table:
             raise build_unsupported_error(
                 "a transaction with DDL cannot also have notifications, session settings, held cursors, or "
                 "writes to temporary or exempt tables"

@@ -25,11 +25,11 @@ async def acquire_commit_locks(
     locks, serializable_locks = transaction.locks, dict[LockKey, int]()
     if (await transaction.get_modes()).is_serializable:
         serializable_locks[_SERIALIZABLE_COMMITS] = (
-            EXCLUSIVE if transaction.has_effect and not transaction.exempt_table else WRITE
+            EXCLUSIVE if transaction.effects.has_effect and not transaction.effects.exempt_table else WRITE
         )
     server_locks = (
         await _list_server_locks(transaction, state, operations)
-        if transaction.has_effect or transaction.exempt_table
+        if transaction.effects.has_effect or transaction.effects.exempt_table
         else {}
     )
     state.commit_locks, locks.timeout_seconds = server_locks | serializable_locks, LOCK_TIMEOUT_SECONDS
@@ -54,8 +54,8 @@ async def _list_server_locks(
         [(table, None, new) for table, old, new in operations if old and new], insertion_locks
     )
     locks = {key: mode for key, mode in insertion_locks.items() if mode == READ}
-    planner.add_table_locks(transaction.locked_tables, locks)
-    if transaction.exempt_table:  # Once it is prepared, no rollback could release a row lock.
+    planner.add_table_locks(transaction.effects.locked_tables, locks)
+    if transaction.effects.exempt_table:  # Once it is prepared, no rollback could release a row lock.
         planner.add_table_locks((run.claim.table.name for run in transaction.claim_runs), locks)
     else:
         await transaction.add_recheck_locks(locks)

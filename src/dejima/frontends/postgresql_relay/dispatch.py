@@ -31,6 +31,7 @@ from dejima.frontends.postgresql_relay.commands import (
 from dejima.frontends.postgresql_relay.commit import Committer
 from dejima.frontends.postgresql_relay.hot_rows import HotRowWriter
 from dejima.frontends.postgresql_relay.indexes import capture_index_command
+from dejima.frontends.postgresql_relay.lifecycle import Event
 from dejima.frontends.postgresql_relay.pooled_settings import takes_snapshot
 from dejima.frontends.postgresql_relay.prepared import Execution, Prepared, PreparedStatements
 from dejima.frontends.postgresql_relay.set_sequences import SetSequenceLogger
@@ -118,11 +119,11 @@ class Dispatcher:
         statement = prepared.statement
         self.may_write, is_cleanup = statement.may_write, _is_cleanup(command, statement)
         if transaction is not None:
-            transaction.is_cleaning_up = is_cleanup and not transaction.is_implicit
+            self._channel.is_cleaning_up = is_cleanup and not transaction.lifecycle.is_implicit()
         if transaction is not None and transaction.locks.error is not None:
             transaction.check_abort(statement.kind, executes=bool(command.execution))
             if (
-                transaction.is_cleaning_up
+                self._channel.is_cleaning_up
                 and statement.kind is not Kind.ROLLBACK
                 and statement.keyword in _CLEANUP_TAGS
             ):
@@ -174,11 +175,17 @@ class Dispatcher:
         self._pending_sequences.update(sequence_names)
         if statement.kind in _ENDING_KINDS and command.execution:
             await self._end_explicitly(transaction, is_chained=statement.is_chained)
-        elif transaction.locks.error is not None and not (transaction.is_abort_reported or is_cleanup):
+        elif transaction.locks.error is not None and not (
+            transaction.lifecycle.is_abort_reported() or is_cleanup
+        ):
             raise transaction.locks.error
         elif statement.savepoint_name and command.execution:
             transaction.record_savepoint_command(statement)
-        elif command.execution and not transaction.is_implicit and self._may_become_read_only(statement):
+        elif (
+            command.execution
+            and not transaction.lifecycle.is_implicit()
+            and self._may_become_read_only(statement)
+        ):
             await self._raise_isolation(transaction)
 
     async def _find_next_stored_keys(self, names: list[str]) -> dict[str, int]:
@@ -200,7 +207,7 @@ class Dispatcher:
             with suppress(LockedTableError):
                 return await self._run_key_check(partial(find_keys, self._backend))
         else:
-            transaction.is_implicit = True
+            transaction.lifecycle.advance_block(Event.BEGIN_IMPLICITLY)
         message = "another transaction locks a shared table whose keys this statement generates"
         raise convert_refusal(Refusal(Status.OVERLOADED, "conflict", message, self._service.name))
 
@@ -222,7 +229,7 @@ class Dispatcher:
 
     async def _raise_isolation(self, transaction: Transaction) -> None:
         """Give a block that takes no locks one snapshot, unless it names its isolation level itself."""
-        can_change = transaction.locks.snapshot_position is None and not transaction.has_savepoints
+        can_change = transaction.locks.snapshot_position is None and not transaction.effects.has_savepoints
         if "isolation" in transaction.options or (self._has_write_token and not can_change):
             return
         [isolation], [read_only] = await self._channel.run_calls(calls.SHOW_ISOLATION, calls.SHOW_READ_ONLY)
@@ -272,6 +279,7 @@ class Dispatcher:
         if modes:
             await self._channel.run_calls(self._backend.build_call(f"BEGIN {modes}"))
             chained = self.begin_transaction()
+            chained.lifecycle.advance_block(Event.BEGIN)
             is_level_named = "isolation" in transaction.options.replace(_RAISED_LEVEL, "")
             chained.add_options(modes if is_level_named else modes.replace("isolation", "inherited"))
             chained.bindings = None
@@ -279,7 +287,7 @@ class Dispatcher:
     def begin_transaction(self) -> Transaction:
         self.transaction = Transaction(self._service, self._channel, self._state, self.statements)
         self._partial_copy_pattern = self._service.get_partial_copy_pattern()
-        self._may_notify = False
+        self._may_notify = self._channel.is_cleaning_up = False
         if self._state.database.is_closed:  # Since the command began.
             self._backend.expire_rules()
         return self.transaction
@@ -297,7 +305,7 @@ class Dispatcher:
 
     async def _prepare_commit(self, transaction: Transaction) -> bool:
         """Return whether `committer` must end `transaction`."""
-        if self._may_notify and transaction.has_session_effect:
+        if self._may_notify and transaction.effects.has_session_effect:
             raise SqlError(
                 errors.READ_ONLY_SQL_TRANSACTION,
                 "a read-only token cannot commit a setting, a LISTEN or a held cursor together with a "
@@ -310,8 +318,8 @@ class Dispatcher:
     async def _check_deferred_draws(self, transaction: Transaction) -> None:
         """Run held cursors and deferred triggers while a drawn stored key can still fail `transaction`."""
         database = self._state.database
-        has_deferred_work = bool(database.deferred_sql) or transaction.has_unmanaged_writes()
-        if not (has_deferred_work or transaction.has_effect or transaction.migration):
+        has_deferred_work = bool(database.deferred_sql) or transaction.effects.has_unmanaged_writes()
+        if not (has_deferred_work or transaction.effects.has_effect or transaction.migration):
             return
         if not (next_keys := await self._find_next_stored_keys(sorted(self._pending_sequences))):
             return
@@ -378,7 +386,7 @@ class Dispatcher:
         if transaction is None and needs_block and not (statement.forbids_block and command.execution):
             transaction = self.begin_transaction()
         if transaction is not None and self._backend.status == wire.IDLE:
-            transaction.is_implicit = True
+            transaction.lifecycle.advance_block(Event.BEGIN_IMPLICITLY)
             self._backend.defer_begin()
             if self._channel.request.is_complete and not (is_alone or self._has_write_token):
                 await self._raise_isolation(transaction)  # A later command of the request may be BEGIN.
@@ -448,7 +456,7 @@ class Dispatcher:
                 execution.calls.append(calls.SET_READ_ONLY)
             if self.transaction is not None:
                 may_change_session = statement.may_change_session or state.may_assign_key(execution)
-                self.transaction.has_session_effect |= may_change_session
+                self.transaction.effects.has_session_effect |= may_change_session
                 self._may_notify |= statement.may_notify
         if (
             statement.forbids_block
@@ -470,7 +478,9 @@ class Dispatcher:
 
     async def _run_control_statement(self, transaction: Transaction, execution: Execution) -> None:
         command, statement = execution.command, execution.statement
-        lacks_block = transaction.is_implicit and (statement.block_command or statement.kind in _ENDING_KINDS)
+        lacks_block = transaction.lifecycle.is_implicit() and (
+            statement.block_command or statement.kind in _ENDING_KINDS
+        )
         if command.messages and (lacks_block or statement.kind is Kind.COMMIT):
             await self.statements.send_command(command, execution.prepared, executes=False)
             command = Command(execution=command.execution)
@@ -480,11 +490,11 @@ class Dispatcher:
         if lacks_block:
             self._backend.output += _NO_TRANSACTION_WARNING
         if statement.kind is Kind.COMMIT:
-            transaction.is_committing = True
+            transaction.lifecycle.advance_block(Event.COMMIT)
             if await self._prepare_commit(transaction):
                 return await self._commit_explicitly(transaction, statement)
         elif statement.kind is Kind.SAVEPOINT:
-            transaction.has_savepoints = True
+            transaction.effects.has_savepoints = True
         elif statement.keyword == "notify" and transaction.transcript.is_repetition():
             await self.statements.send_command(command, execution.prepared, executes=False)
             self._backend.output += _NOTIFY_COMPLETE
@@ -536,7 +546,7 @@ class Dispatcher:
         is_bare = execution.statement.is_bare and not self._is_read_only_by_default()
         can_defer = self.transaction is None and is_bare and (is_alone or command.is_simple)
         if can_defer and (bind_response := predict_bind_response(command)) is not None:
-            self.begin_transaction()
+            self.begin_transaction().lifecycle.advance_block(Event.BEGIN)
             self._backend.defer_begin()
             self._backend.output += bind_response + _BEGIN_COMPLETE
             return
@@ -545,10 +555,11 @@ class Dispatcher:
         if modes := execution.statement.transaction_modes:
             transaction.add_options(modes)
         self._backend.ignored_notice_code = (
-            errors.ACTIVE_SQL_TRANSACTION.encode() if transaction.is_implicit else b""
+            errors.ACTIVE_SQL_TRANSACTION.encode() if transaction.lifecycle.is_implicit() else b""
         )
         await self.statements.send_command(execution.command, execution.prepared)
-        self._backend.ignored_notice_code, transaction.is_implicit = b"", False
+        self._backend.ignored_notice_code = b""
+        transaction.lifecycle.advance_block(Event.BEGIN)
 
     async def _commit_explicitly(self, transaction: Transaction, statement: SessionStatement) -> None:
         modes = await self._state.fetch_chained_modes() if statement.is_chained else ""
@@ -568,7 +579,7 @@ class Dispatcher:
         self._backend.capture.reset()
         self.statements.portals.clear()
         self.statements.portal_values.clear()
-        if not keeps_key and (transaction.uses_key() or (transaction.has_failed and not is_committed)):
+        if not keeps_key and (transaction.uses_key() or (transaction.effects.has_error and not is_committed)):
             await state.clear_key()
         state.forget_uncommitted(ends_transaction=True)
         if state.views.needs_calls() and self._backend.status == wire.IDLE:

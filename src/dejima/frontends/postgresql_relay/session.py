@@ -174,7 +174,9 @@ class RelaySession:
                     channel.handle_event()
         except BackendLostError:
             transaction = dispatcher.transaction
-            if transaction is None or not (transaction.is_implicit or transaction.is_committing):
+            if transaction is None or not (
+                transaction.lifecycle.is_implicit() or transaction.lifecycle.is_committing()
+            ):
                 self._client.write_data(backend.take_output())
             channel.close_client()
 
@@ -252,7 +254,7 @@ class RelaySession:
                     )
                     index += 1
                 transaction = dispatcher.transaction
-                if transaction is not None and transaction.is_implicit and request.is_complete:
+                if transaction is not None and transaction.lifecycle.is_implicit() and request.is_complete:
                     await dispatcher.commit_implicitly(transaction)
                 return True
             except FatalError:
@@ -264,7 +266,9 @@ class RelaySession:
             if point is not None and await self._restart_as_trial(error, point):
                 index = point.command_index
                 continue
-            if point is not None or (dispatcher.transaction and dispatcher.transaction.is_implicit):
+            if point is not None or (
+                dispatcher.transaction and dispatcher.transaction.lifecycle.is_implicit()
+            ):
                 error = await self._explain_error(error)
             error = self._convert_repeated_key_error(error)
             is_key_generated = await self._skip_duplicate_key(
@@ -324,14 +328,18 @@ class RelaySession:
             or transaction.transcript.is_repetition()
         ):
             return error
-        if transaction.is_implicit or get_responses(outcome.results) is not None:
+        if transaction.lifecycle.is_implicit() or get_responses(outcome.results) is not None:
             return RepeatedKeyError(outcome.results)
         return error
 
     async def _restart_as_trial(self, error: SqlError, point: _RestartPoint) -> bool:
         """If `HotRowWriter` may have used the key during this run, prepare one rerun and return True."""
         transaction = self._dispatcher.transaction
-        if transaction is None or not (transaction.key and transaction.is_implicit) or point.has_tried_trial:
+        if (
+            transaction is None
+            or not (transaction.key and transaction.lifecycle.is_implicit())
+            or point.has_tried_trial
+        ):
             return False
         if not _may_follow_first_run(error):
             return False
@@ -407,8 +415,12 @@ class RelaySession:
         if transaction is None:
             if self._dispatcher.may_write or not isinstance(error, RelayedError):
                 await self._state.clear_key()
-        elif transaction.is_implicit or transaction.is_committing or backend.status == wire.IDLE:
-            transaction.has_failed = True
+        elif (
+            transaction.lifecycle.is_implicit()
+            or transaction.lifecycle.is_committing()
+            or backend.status == wire.IDLE
+        ):
+            transaction.effects.has_error = True
             await self._dispatcher.roll_back()
         else:
             await transaction.fail()
@@ -418,6 +430,10 @@ class RelaySession:
         if isinstance(error, StepError):
             return convert_refusal(error.build_refusal(self._service.name))
         transaction = self._dispatcher.transaction
-        if isinstance(error, RelayedError) and transaction is not None and not transaction.is_abort_reported:
+        if (
+            isinstance(error, RelayedError)
+            and transaction is not None
+            and not transaction.lifecycle.is_abort_reported()
+        ):
             return transaction.locks.error or error  # The abort has canceled the statement.
         return error

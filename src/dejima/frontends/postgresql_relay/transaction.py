@@ -36,12 +36,14 @@ from dejima.frontends.pgwire.errors import READ_ONLY_SQL_TRANSACTION, SqlError, 
 from dejima.frontends.postgresql_relay.channel import Channel, RelayedError
 from dejima.frontends.postgresql_relay.claims import ClaimRun, add_claim_locks, add_recheck_locks
 from dejima.frontends.postgresql_relay.commands import MAX_NAME_BYTES, split_arguments
+from dejima.frontends.postgresql_relay.effects import Effects
 from dejima.frontends.postgresql_relay.idempotency import (
     Transcript,
     build_reuse_error,
     convert_response,
     get_responses,
 )
+from dejima.frontends.postgresql_relay.lifecycle import AbortState, Event, Lifecycle
 from dejima.frontends.postgresql_relay.locking import Parameters, TransactionLocks
 from dejima.frontends.postgresql_relay.migration import Migration
 from dejima.frontends.postgresql_relay.prepared import Execution, Prepared, PreparedStatements
@@ -63,8 +65,8 @@ class Transaction:
         self._planner = state.database.planner
         self.locks = TransactionLocks(service, channel, state.database, self.abort)
         self.locks.inherited, state.commit_locks = state.commit_locks, {}
-        self.locked_tables: frozenset[str] = frozenset()
-        """The managed tables that LOCK has named."""
+        self.lifecycle = Lifecycle()
+        self.effects = Effects()
         self.claim_runs: list[ClaimRun] = []
         self.transcript = Transcript()
         self.key = ""
@@ -74,30 +76,12 @@ class Transaction:
         """The text of the modes of BEGIN and SET TRANSACTION."""
         self.bindings: list[tuple[bytes, Prepared]] | None = []
         """The statements that it bound and did not parse, or None if it cannot run again."""
-        self.exempt_table = ""
-        """One that it wrote."""
-        self.is_implicit = False
-        """The peer opened the backend's transaction block, and the client knows of none."""
-        self.has_savepoints = self.has_effect = self.holds_locks = self.may_write = False
-        self.has_unlocked_reads = self.has_failed = self.is_committing = self.is_abort_reported = False
-        self._is_replaced = False
-        self.has_write = False
-        """It ran a statement with `SessionStatement.has_write`."""
-        self.has_session_effect = False
-        """It may change the session beyond its own end, and a repetition of its key would omit that."""
-        self.is_cleaning_up = False
-        """The running command only releases something. Drivers discard the errors of such a command."""
-        self._is_rolled_back = False
-        """After `abort`, the backend has been left in an empty transaction."""
         self._savepoints: list[tuple[str, int, int]] = []
         """The name of each open savepoint, and the numbers of savepoints and of operations before it."""
         self._savepoint_count = 0
-        self._has_nested_modes = self._assumes_new_snapshots = False
-        self._has_temporary_writes = self._drops_at_commit = False
         self._may_have_new_key = True
-        self._may_have_writing_cursor = False
+        """A statement may have changed the backend's key since `key` was read."""
         self._service = service
-        self._has_audited_cursor = self._has_held_cursor = self._needs_confirmation = False
         self._channel = channel
         self._backend = channel.backend
         self._state = state
@@ -111,9 +95,10 @@ class Transaction:
 
     def abort(self, error: SqlError) -> None:
         """Release the peer's locks now and the server's soon, and have the client get `error`."""
+        self.lifecycle.advance_abort(Event.ABORT)
         self.locks.error = error
         self.locks.release_locks()
-        if self._channel.is_relaying and not self.is_cleaning_up:
+        if self._channel.is_relaying and not self._channel.is_cleaning_up:
             self._backend.cancel_request()
         elif self._channel.is_idle:
             self._start_rollback()
@@ -126,35 +111,35 @@ class Transaction:
         after a ROLLBACK TO, which has not restored the transaction.
         """
         assert self.locks.error is not None
-        self.is_committing = kind is Kind.COMMIT and executes
-        is_failed = self.is_abort_reported and self._backend.status == wire.FAILED
-        if self.is_committing and (self._is_replaced or not is_failed):
-            raise self.locks.error
-        if not (self.is_cleaning_up or is_failed):
+        lifecycle = self.lifecycle
+        is_failed = lifecycle.is_abort_reported() and self._backend.status == wire.FAILED
+        if kind is Kind.COMMIT and executes:
+            lifecycle.advance_block(Event.COMMIT)
+            is_failed &= lifecycle.abort_state is AbortState.REPORTED
+        if not (self._channel.is_cleaning_up or is_failed):
             raise self.locks.error
 
     async def replace_block(self) -> None:
         """After `abort`, leave the backend in an empty transaction that has not failed."""
-        self._is_rolled_back = self._is_replaced = True
-        self.is_abort_reported = False
+        self.lifecycle.advance_abort(Event.REPLACE_BLOCK)
         await self._channel.run_calls(ROLLBACK, BEGIN)
 
     async def fail(self) -> None:
         """Make the backend's transaction wait for ROLLBACK, as after an error of the server."""
-        self.has_failed = True
+        self.effects.has_error = True
         if self.locks.error is not None:
-            self.is_abort_reported = True
             self._start_rollback()
+            self.lifecycle.advance_abort(Event.REPORT_ERROR)
             await self._channel.wait_until_ready()
         if self._backend.status != wire.FAILED:
             self._backend.send_calls([FAIL])
         await self._channel.wait_until_ready()
-        if not self.has_savepoints:
+        if not self.effects.has_savepoints:
             self.locks.release_locks()
 
     def end_request(self) -> None:
         """Record that the client receives output now, and may then stay silent for long."""
-        self._forbid_rerun(keeps_responses=self.is_implicit)
+        self._forbid_rerun(keeps_responses=self.lifecycle.is_implicit())
         self.locks.is_canceled = False
         if self.locks.error is not None:
             self._start_rollback()
@@ -165,8 +150,8 @@ class Transaction:
             self.transcript.responses = None
 
     def _start_rollback(self) -> None:
-        if not self._is_rolled_back:
-            self._is_rolled_back = True
+        if self.lifecycle.abort_state is AbortState.ABORTED:
+            self.lifecycle.advance_abort(Event.ROLL_BACK)
             self._backend.send_calls(
                 [ROLLBACK, BEGIN, *([FAIL] if self._backend.status == wire.FAILED else [])]
             )
@@ -196,25 +181,29 @@ class Transaction:
 
     def add_options(self, modes: str) -> None:
         self.options += f"{modes};"
-        self.has_unlocked_reads |= modes.startswith("transaction snapshot")
+        self.effects.has_unlocked_reads |= modes.startswith("transaction snapshot")
 
     def add_command(self, execution: Execution, *, changes_setting: bool = False) -> None:
         """With `changes_setting`, the command changes a setting for the session."""
         command, statement = execution.command, execution.statement
-        self.has_effect |= statement.has_effect or changes_setting
-        self.has_write |= statement.has_write
-        self._has_held_cursor |= statement.holds_cursor
-        self._drops_at_commit |= statement.changes_objects and statement.names >= {"on", "commit", "drop"}
+        self.effects.has_effect |= statement.has_effect or changes_setting
+        self.effects.has_write |= statement.has_write
+        self.effects.has_held_cursor |= statement.holds_cursor
+        self.effects.drops_at_commit |= statement.changes_objects and statement.names >= {
+            "on",
+            "commit",
+            "drop",
+        }
         if not (self.transcript.is_repetition() and _is_repeated(statement)):
-            self.has_session_effect |= statement.has_session_effect or changes_setting
+            self.effects.has_session_effect |= statement.has_session_effect or changes_setting
         if self._savepoints and (statement.transaction_modes or "transaction_read_only" in statement.names):
-            self._has_nested_modes = True  # The end of the savepoint restores the access mode.
+            self.effects.has_nested_modes = True  # The end of the savepoint restores the access mode.
             self._state.forget_modes()
-        self.holds_locks |= statement.holds_locks
+        self.effects.holds_locks |= statement.holds_locks
         if statement.keyword == "lock":
-            self.locked_tables |= self._planner.list_named_tables(execution.prepared.sql)
+            self.effects.locked_tables |= self._planner.list_named_tables(execution.prepared.sql)
         if not statement.is_repeatable:
-            self._forbid_rerun(keeps_responses=statement.is_copy_in and self.is_implicit)
+            self._forbid_rerun(keeps_responses=statement.is_copy_in and self.lifecycle.is_implicit())
         elif self.bindings is not None and command.sql is None and command.statement_name is not None:
             self.bindings.append((command.statement_name, execution.prepared))
 
@@ -224,32 +213,25 @@ class Transaction:
 
     def repeat_responses(self, results: list[StatementResult]) -> None:
         self.transcript.start_repetition(results)
-        self.may_write = self.has_write = True
-
-    def has_unmanaged_writes(self) -> bool:
-        """Return whether it wrote tables whose deferred constraints and triggers the peer does not know."""
-        return bool(self.exempt_table) or self._has_temporary_writes
+        self.effects.may_write = self.effects.has_write = True
 
     def uses_key(self) -> bool:
         """Return whether it wrote, or locked rows in a block. A query that only might write does neither."""
-        has_locks = bool(self.locks.held) and not self.is_implicit
-        return self._has_written() or has_locks or bool(self._operations)
-
-    def _has_written(self) -> bool:
-        return (self.has_write and self.may_write) or self.has_unmanaged_writes()
+        has_locks = bool(self.locks.held) and not self.lifecycle.is_implicit()
+        return self.effects.has_written() or has_locks or bool(self._operations)
 
     async def prepare_commit(self) -> bool:
         """Read the key. Return whether the transaction must commit through the peer."""
         if self.transcript.is_repetition():
             return True
-        if self.may_write or self.uses_key():
+        if self.effects.may_write or self.uses_key():
             self.key = await self._state.key.fetch_value()
-        if self._has_audited_cursor and self.has_unmanaged_writes() and not self._needs_vote():
+        if self.effects.has_audited_cursor and self.effects.has_unmanaged_writes() and not self._needs_vote():
             await self.run_deferred_work()  # A deferred trigger may write a managed table.
         return self._needs_vote()
 
     def _needs_vote(self) -> bool:
-        return bool(self._operations or self.migration or (self.key and self._has_written()))
+        return bool(self._operations or self.migration or (self.key and self.effects.has_written()))
 
     async def find_repetition(self, statement: SessionStatement) -> None:
         """Before `statement`, read the key for as long as the transaction is one-shot.
@@ -265,10 +247,10 @@ class Transaction:
             )
             if (
                 self.key
-                and self.is_implicit
+                and self.lifecycle.is_implicit()
                 and is_streamed
                 and statement.has_write
-                and not (self.may_write or self.has_effect)
+                and not (self.effects.may_write or self.effects.has_effect)
             ):
                 outcome = await self._service.get_outcome(self.key)
                 if outcome is not None and get_responses(outcome.results) is not None:
@@ -289,32 +271,36 @@ class Transaction:
         """Run a statement for which `can_relay` is true, without the peer's locks."""
         self.add_command(execution)
         self.locks.get_position()
-        self.may_write |= execution.statement.may_write
+        self.effects.may_write |= execution.statement.may_write
         self._record_response(execution, await self._send_command(execution))
-        self.exempt_table = self.exempt_table or min(execution.statement.targets, default="")
+        self.effects.exempt_table = self.effects.exempt_table or min(execution.statement.targets, default="")
 
     async def execute_statement(self, execution: Execution) -> None:
         """Run a statement that may read or write tables, in the open transaction block."""
-        has_locks = self.may_write or bool(self.locks.held or self.locks.inherited)
+        has_locks = self.effects.may_write or bool(self.locks.held or self.locks.inherited)
         if self.transcript.is_repetition():
             await self._repeat_statement(execution)
-        elif self.is_implicit and not (execution.statement.may_write or has_locks or self.locks.has_waited):
+        elif self.lifecycle.is_implicit() and not (
+            execution.statement.may_write or has_locks or self.locks.has_waited
+        ):
             self._deferred_reads.append((execution, self.locks.get_position()))
             self._record_response(execution, await self._send_command(execution))
-        elif (modes := await self.get_modes()).is_read_only and not (has_locks or self._has_nested_modes):
+        elif (modes := await self.get_modes()).is_read_only and not (
+            has_locks or self.effects.has_nested_modes
+        ):
             if execution.statement.changes_schema:  # The server would permit it under EXPLAIN ANALYZE.
                 raise StepError(
                     "read_only", "cannot run DDL in a read-only transaction", status=Status.INVALID
                 )
             refuse_shared_write(execution.statement)
-            if modes.has_one_snapshot or self.is_implicit or "isolation" in self.options:
-                self.has_unlocked_reads = True
+            if modes.has_one_snapshot or self.lifecycle.is_implicit() or "isolation" in self.options:
+                self.effects.has_unlocked_reads = True
                 await self._send_command(execution)
             else:  # It became read-only too late to get one snapshot, so only locks give it one state.
                 await self._lock_deferred_reads(modes)
                 await self._execute_with_locks(execution, modes)
         else:
-            if modes.is_read_only and not self._has_nested_modes:
+            if modes.is_read_only and not self.effects.has_nested_modes:
                 refuse_shared_write(execution.statement)
             if self._deferred_reads:
                 await self._lock_deferred_reads(modes)
@@ -334,7 +320,7 @@ class Transaction:
         if statement.may_write:
             temporary_names = (await self.get_modes()).temporary_names
             if statement.changes_objects or not temporary_names.isdisjoint(statement.targets):
-                self.has_session_effect |= not self._drops_at_commit
+                self.effects.has_session_effect |= not self.effects.drops_at_commit
         await self._statements.send_command(command, execution.prepared, executes=is_repeated)
         response, formats = transcript.take_stored_response() if command.execution else (b"", b"")
         if response and statement.is_copy_in != response.startswith(b"G"):
@@ -358,11 +344,11 @@ class Transaction:
             return True
         if self.migration is not None or self._planner.list_named_tables(" ".join(statement.ddl_targets)):
             raise build_unsupported_error("TRUNCATE cannot name a managed table or follow DDL; use DELETE")
-        self.exempt_table = self.exempt_table or min(statement.ddl_targets, default="")
+        self.effects.exempt_table = self.effects.exempt_table or min(statement.ddl_targets, default="")
         return False
 
     async def _start_migration(self) -> Migration:
-        self._needs_confirmation = self.may_write = True
+        self.effects.needs_confirmation = self.effects.may_write = True
         operations = await self.finish_capture(rolls_back=False)
         self.migration = Migration(self._channel, self._database, self._statements, self.locks, operations)
         return self.migration
@@ -372,7 +358,7 @@ class Transaction:
             self.locks.get_position()
             modes = await self._state.fetch_modes(self.options)
         self.locks.timeout_seconds = modes.lock_timeout_seconds
-        self._assumes_new_snapshots |= not modes.has_one_snapshot
+        self.effects.assumes_new_snapshots |= not modes.has_one_snapshot
         return modes
 
     async def _lock_deferred_reads(self, modes: Modes) -> None:
@@ -397,11 +383,11 @@ class Transaction:
             self._planner.check_deferred_triggers(self._operations, modes.temporary_names)
         is_fetch = statement.keyword in ("fetch", "move")
         is_known = self._planner.is_known(statement) and not statement.calls_volatile_code
-        if (is_fetch and self._has_audited_cursor) or not (is_known or await self._is_code_known()):
+        if (is_fetch and self.effects.has_audited_cursor) or not (is_known or await self._is_code_known()):
             statement = replace(statement, runs_unknown_code=True)
-            self.has_effect |= not is_fetch
+            self.effects.has_effect |= not is_fetch
         query = self._planner.plan_statement(statement, modes.foreign_names)
-        self._has_audited_cursor |= query.audit_scope is not None
+        self.effects.has_audited_cursor |= query.audit_scope is not None
         parameters = _bind_parameters(query, execution)
         starts_query = command.is_simple or command.arguments is not None
         if starts_query and statement.waits_for_locks:
@@ -415,8 +401,8 @@ class Transaction:
             await self.locks.acquire_locks(
                 self.locks.inherited, self._get_read_position(modes) if modes.has_one_snapshot else None
             )
-        self.may_write |= statement.may_write
-        self.has_effect |= statement.may_write and bool(modes.temporary_names)
+        self.effects.may_write |= statement.may_write
+        self.effects.has_effect |= statement.may_write and bool(modes.temporary_names)
         execution.statement = statement
         if starts_query and not statement.waits_for_locks and command.execution and not command.portal_name:
             output = await self._execute_without_waiting(execution, query, parameters, modes)
@@ -424,7 +410,7 @@ class Transaction:
             position = self._get_read_position(modes, is_resumed=is_fetch or not starts_query)
             output, locks = await self._execute_query(execution, query, parameters, position)
             if locks and self._can_confirm_later(statement, query):
-                await self.locks.request_row_locks(locks, position, waits=self.is_implicit)
+                await self.locks.request_row_locks(locks, position, waits=self.lifecycle.is_implicit())
             elif locks:
                 await self.locks.acquire_row_locks(locks, position)
         self._record_response(execution, output)
@@ -432,7 +418,7 @@ class Transaction:
     def _can_confirm_later(self, statement: SessionStatement, query: PlannedQuery) -> bool:
         """Return whether the locks after `statement` follow from its captured rows alone."""
         is_planned = query.audit_scope is None and query.plan.claim is None and statement.waits_for_locks
-        return is_planned and not self._needs_confirmation
+        return is_planned and not self.effects.needs_confirmation
 
     def _get_read_position(self, modes: Modes, *, is_resumed: bool = False) -> int | None:
         """Return a position that the snapshot of the next statement includes."""
@@ -458,7 +444,7 @@ class Transaction:
                 await self._release_savepoint(query, position, modes)
                 return output
             del self.claim_runs[run_count:]
-            self._needs_confirmation = True
+            self.effects.needs_confirmation = True
             await self._channel.run_calls(ROLLBACK_TO, RELEASE)
             self._backend.discard_output(start)
             execution.command.has_completed = False
@@ -499,7 +485,7 @@ class Transaction:
         except RelayedError as error:
             await self._take_operations(locks)
             # The client can act on the error and commit.
-            if self.has_savepoints and self.locks.error is None and not error.is_interruption():
+            if self.effects.has_savepoints and self.locks.error is None and not error.is_interruption():
                 add_locks = partial(self._planner.add_failure_locks, statement, query, parameters, locks)
                 await analyze_text(lambda _: add_locks(), statement.query)
                 await self.locks.acquire_locks(locks, position)
@@ -541,8 +527,10 @@ class Transaction:
         command, statement = execution.command, execution.statement
         self._add_request(execution)
         if statement.may_write and (statement.keyword == "declare" or statement.calls_volatile_code):
-            self._may_have_writing_cursor = True  # A function can open one too.
-        is_write = statement.may_write or (self._may_have_writing_cursor and statement.keyword == "fetch")
+            self.effects.may_have_writing_cursor = True  # A function can open one too.
+        is_write = statement.may_write or (
+            self.effects.may_have_writing_cursor and statement.keyword == "fetch"
+        )
         is_write |= statement.reads_sequence_value
         if response is None:
             self.transcript.responses = None
@@ -570,9 +558,9 @@ class Transaction:
         def add_operations(parts: Iterable[list[Operation]]) -> None:
             for part in parts:
                 self._operations.extend(part)
-                taken.extend(part if self._needs_confirmation else ())
+                taken.extend(part if self.effects.needs_confirmation else ())
                 self._planner.add_operation_locks(part, locks)
-                self.has_effect |= self._database.has_effect(part)
+                self.effects.has_effect |= self._database.has_effect(part)
                 yield_if_due()
 
         if capture.count_rows() > MAX_UNPACKED_COUNT and not capture.is_over_limit:
@@ -586,7 +574,7 @@ class Transaction:
     ) -> bytes | None:
         """Take what a successful statement did, add the resulting locks, and return its final `response`."""
         earlier_activity = self._backend.rows
-        self._needs_confirmation |= query.audit_scope is not None
+        self.effects.needs_confirmation |= query.audit_scope is not None
         operations, view_writes = await self._take_operations(locks)
         if query.audit_scope is not None:
             reports = earlier_activity, await self._channel.run_calls(ACTIVITY_CALL)
@@ -594,19 +582,19 @@ class Transaction:
                 query.audit_scope, reports, operations, changes_objects=statement.changes_objects
             )
             self._planner.add_table_locks(report.read_tables, locks)
-            self.exempt_table = self.exempt_table or report.exempt_table
-            self.has_effect |= report.has_other_writes
+            self.effects.exempt_table = self.effects.exempt_table or report.exempt_table
+            self.effects.has_effect |= report.has_other_writes
             if report.has_other_writes:
-                self._has_temporary_writes = True
-                self.has_session_effect |= not self._drops_at_commit
+                self.effects.has_temporary_writes = True
+                self.effects.has_session_effect |= not self.effects.drops_at_commit
                 self._state.forget_modes()
         if response and (repeated := find_repeated_deletions(view_writes)):
             response, view_writes = self._omit_deletions(response, view_writes, repeated)
         if view_writes:
-            self._needs_confirmation = True
+            self.effects.needs_confirmation = True
             write = partial(self._database.write_shared_table, self._backend, statement, view_writes, locks)
             self._operations.extend(written := await self._channel.run_in_lane(write))
-            self.has_effect |= self._database.has_effect(written)
+            self.effects.has_effect |= self._database.has_effect(written)
         return response
 
     def _omit_deletions(
@@ -627,10 +615,10 @@ class Transaction:
 
     async def fill_held_cursors(self) -> None:
         """Compute the rows of its held cursors now, as a MOVE would, so that COMMIT only copies them."""
-        if not self._has_held_cursor:
+        if not self.effects.has_held_cursor:
             return
         modes = await self.get_modes()
-        statement = SessionStatement(keyword="move", runs_unknown_code=self._has_audited_cursor)
+        statement = SessionStatement(keyword="move", runs_unknown_code=self.effects.has_audited_cursor)
         query = self._planner.plan_statement(statement, modes.foreign_names)
         position = self._get_read_position(modes, is_resumed=True)
         calls = [] if query.audit_scope is None else [AVOID_WORKERS, ACTIVITY_CALL]
@@ -644,8 +632,11 @@ class Transaction:
         modes = await self.get_modes()
         self._planner.check_deferred_triggers(self._operations, modes.temporary_names)
         statement, sql = DEFERRED_WORK, self._database.deferred_sql
-        if self.has_unmanaged_writes():
-            statement, sql = replace(statement, runs_unknown_code=self._has_audited_cursor), statement.query
+        if self.effects.has_unmanaged_writes():
+            statement, sql = (
+                replace(statement, runs_unknown_code=self.effects.has_audited_cursor),
+                statement.query,
+            )
         query = self._planner.plan_statement(statement, modes.foreign_names)
         position = self.locks.get_position()
         calls = [] if query.audit_scope is None else [AVOID_WORKERS, ACTIVITY_CALL]
@@ -660,7 +651,7 @@ class Transaction:
         """Return the operations that no subtransaction undid. With `rolls_back`, many stay compressed."""
         capture = self._backend.capture
         self.locks.request_deferred_locks()  # The peer and the server then work at the same time.
-        if rolls_back and not (self.has_savepoints or self._needs_confirmation):
+        if rolls_back and not (self.effects.has_savepoints or self.effects.needs_confirmation):
             rows = await self._channel.run_calls(SHOW_ISOLATION, ROLLBACK)
             operations = self._operations
         else:
@@ -670,7 +661,7 @@ class Transaction:
                 *([ROLLBACK] if rolls_back else []),
             )
             operations = capture.take_confirmed_operations()
-        if self._assumes_new_snapshots and not (rows[0][0] or b"").startswith(b"read"):
+        if self.effects.assumes_new_snapshots and not (rows[0][0] or b"").startswith(b"read"):
             self._state.forget_modes()
             raise StepError("conflict", "the default isolation level has changed", status=Status.OVERLOADED)
         await self.locks.confirm_locks()
