@@ -42,7 +42,7 @@ def run_with_session(postgresql_url):
     async def open_session(use_session):
         url = make_conninfo(postgresql_url, tcp_user_timeout=1000, keepalives_idle=1)
         with closing(Connection(url)) as peer_connection:
-            connection = SessionConnection(Endpoint(peer_connection.libpq), Mock())
+            connection = SessionConnection(Endpoint(peer_connection.libpq, url), Mock())
         with closing(connection):
             await connection.start_login({})
             await wait_for_reply(connection)
@@ -77,5 +77,24 @@ def test_large_request_outlasts_a_backend_that_does_not_read(run_with_session):
         connection.send_calls(calls)
         await wait_for_reply(connection)
         assert list(connection.rows[-1]) == [b"20000000"]
+
+    run_with_session(use_session)
+
+
+@pytest.mark.parametrize("is_hidden", [False, True])
+def test_only_the_failure_of_a_deferred_call_closes_the_connection(run_with_session, is_hidden):
+    async def use_session(connection):
+        for value, is_closed in (("8MB", False), ("invalid", True)):
+            connection.defer_setting("work_mem", value)
+            if is_hidden:
+                connection.send_calls([wire.build_call(b"SELECT 1 / 0")])
+            else:
+                connection.send_request(wire.build_message(b"Q", b"SELECT 1 / 0\0"))
+            await wait_for_reply(connection)
+            assert connection.is_closed == is_closed
+            if not is_closed:
+                connection.send_calls([wire.build_call(b"SHOW work_mem")])
+                await wait_for_reply(connection)
+                assert list(connection.rows[0]) == [b"8MB"]
 
     run_with_session(use_session)

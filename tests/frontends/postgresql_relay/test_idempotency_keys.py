@@ -107,6 +107,27 @@ def test_column_default_reads_the_current_key(connect, key):
     assert get_result(connection, "SELECT key FROM request ORDER BY id") == [(key,), ("",), (f"x{key}",)]
 
 
+@pytest.mark.parametrize("prepare", [False, True])
+@pytest.mark.parametrize(
+    ("sql", "expected_result"),
+    [
+        ("VACUUM job", "VACUUM"),
+        ("BEGIN ISOLATION LEVEL SERIALIZABLE", "BEGIN"),
+        ("SELECT 1 / 0", "22012"),
+        ("BEGIN", "BEGIN"),
+    ],
+)
+def test_key_is_set_and_cleared_outside_the_next_transaction(connect, key, sql, expected_result, prepare):
+    """The peer sends those assignments to the backend together with the client's next statement."""
+    connection = connect(prepare_threshold=0 if prepare else None)
+    for first_sql, expected_key in ((f"SET {KEY} = '{key}'", key), (INCREMENT, "")):
+        connection.execute(first_sql, prepare=False)
+        assert get_result(connection, sql) == expected_result
+        connection.rollback()
+        assert get_result(connection, f"SHOW {KEY}") == [(expected_key,)]
+    assert get_outcome(connection, key) == "committed"
+
+
 def test_last_transaction_id_is_current_under_a_bound_name(connect):
     connection, name = connect(), "dejima.last_transaction_id"
     connection.execute(INCREMENT)

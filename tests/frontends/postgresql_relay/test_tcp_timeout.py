@@ -19,7 +19,16 @@ def test_only_a_transaction_that_blocks_writes_has_a_tcp_timeout(start_alliance,
             ("BEGIN; LOCK TABLE item IN ACCESS SHARE MODE", 0),
             ("LOCK TABLE item IN SHARE MODE", 60_000),
             ("COMMIT", 0),
+            ("BEGIN; SAVEPOINT a; UPDATE item SET value = 3; ROLLBACK TO a", 0),
+            ("UPDATE item SET value = 4", 60_000),
+            ("RESET tcp_user_timeout; UPDATE item SET value = 5", 60_000),
+            ("ROLLBACK", 0),
             ("SET tcp_user_timeout = 0; BEGIN; UPDATE item SET value = 2", 0),
         ):
             connection.execute(sql)
             assert get_result(connection, TIMEOUT_QUERY) == [(expected_ms,)]
+        connection.execute("ROLLBACK")
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
+        assert get_result(connection, "BEGIN; SAVEPOINT a; UPDATE item SET value = 1 / 0") == "22012"
+        connection.execute("ROLLBACK TO a; UPDATE item SET value = 6")
+        assert get_result(connection, TIMEOUT_QUERY) == [(60_000,)]

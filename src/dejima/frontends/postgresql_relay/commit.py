@@ -71,11 +71,12 @@ class Committer:
 
     async def commit_transaction(self, transaction: Transaction) -> None:
         """Commit and end the backend's transaction, or raise `SqlError` or `StepError`."""
+        effects = transaction.effects
         if self._channel.client.access != WRITE_ACCESS:
             return await self._end_read_only(transaction)
         if transaction.transcript.is_repetition():
             return await self._commit_repetition(transaction)
-        if transaction.effects.has_unlocked_reads:
+        if effects.has_unlocked_reads:
             raise build_unsupported_error(
                 "a transaction that was read-only or imported a snapshot cannot write"
             )
@@ -84,19 +85,17 @@ class Committer:
         await transaction.fill_held_cursors()
         read_table = ""
         if (
-            transaction.effects.has_effect
-            and not transaction.effects.exempt_table
+            effects.has_effect
+            and not effects.exempt_table
             and (await transaction.get_modes()).is_serializable
         ):
             call = self._backend.wrap_in_utf8(calls.FIND_UNMANAGED_READ)
             for (name,) in await self._channel.run_calls(call):
                 read_table = (name or b"").decode(errors="replace")
-        if self._state.database.deferred_sql or transaction.effects.has_unmanaged_writes():
+        if self._state.database.deferred_sql or effects.has_unmanaged_writes():
             await transaction.run_deferred_work()
-        has_unmanaged_rows = bool(
-            transaction.effects.exempt_table
-        )  # A deferred trigger may have written them.
-        transaction.effects.exempt_table = transaction.effects.exempt_table or read_table
+        has_unmanaged_rows = bool(effects.exempt_table)  # A deferred trigger may have written them.
+        effects.exempt_table = effects.exempt_table or read_table
         await self._commit_operations(
             transaction, has_unmanaged_rows=has_unmanaged_rows, has_unmanaged_reads=bool(read_table)
         )
@@ -121,16 +120,16 @@ class Committer:
         self, transaction: Transaction, *, has_unmanaged_rows: bool, has_unmanaged_reads: bool
     ) -> None:
         """Unless the transaction did more than change rows, it rolls back and becomes an ordinary step."""
-        key, locks, transcript = transaction.key, transaction.locks, transaction.transcript
-        stays_open = transaction.effects.needs_backend_commit()
-        work = transcript.build_work() if key else Captured([], [])
+        locks, transcript, effects = transaction.locks, transaction.transcript, transaction.effects
+        stays_open = effects.needs_backend_commit()
+        has_one_snapshot = stays_open and (await transaction.get_modes()).has_one_snapshot
+        operations = await transaction.finish_capture(rolls_back=not stays_open)
+        work = transcript.build_work() if (key := transaction.key) else Captured([], [])
+        work.operations = operations
         work.needs_prepare, work.has_unmanaged_reads = has_unmanaged_rows, has_unmanaged_reads
+        work.connection_id = self._backend.process_id if stays_open else None
+        work.snapshot_position = locks.snapshot_position if has_one_snapshot else None
         self._backend.has_prepared = False
-        if stays_open:
-            work.connection_id = self._backend.process_id
-            if (await transaction.get_modes()).has_one_snapshot:
-                work.snapshot_position = locks.snapshot_position
-        work.operations = await transaction.finish_capture(rolls_back=not stays_open)
         if key:
             earlier = await self._context.service.get_outcome(key)
             if earlier is not None and earlier.status in (Status.COMMITTED, Status.PENDING):
@@ -147,24 +146,18 @@ class Committer:
         )
         has_committed = await self._reclaim_backend() if stays_open else None
         if outcome.error is not None and outcome.error.code == PREPARE_REFUSED:
-            raise _build_prepare_error(transaction.effects.exempt_table, outcome.error)
+            raise _build_prepare_error(effects.exempt_table, outcome.error)
         try:
             check_outcome(outcome)
         except SqlError as error:
-            if (
-                self._backend.has_prepared and transaction.effects.has_effect
-            ):  # The backend has kept its settings.
+            if self._backend.has_prepared and effects.has_effect:  # The backend has kept its settings.
                 raise FatalError(error.sqlstate, str(error)) from None
             raise
         if key:
             transcript.check_results(outcome.results)
-        if has_committed is False and transaction.effects.has_effect:
+        if has_committed is False and effects.has_effect:
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPLAY_MESSAGE, "status=committed")
-        if (
-            key
-            and not (has_committed or self._backend.has_prepared)
-            and transaction.effects.has_session_effect
-        ):
+        if key and not (has_committed or self._backend.has_prepared) and effects.has_session_effect:
             if transcript.responses is not None and not transcript.is_sent and get_responses(outcome.results):
                 raise RepeatedKeyError(outcome.results)
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPETITION_MESSAGE, "status=committed")

@@ -19,6 +19,7 @@ from dejima.backends.postgresql.sessions.held_cursors import build_stored_cursor
 from dejima.backends.postgresql.sessions.statements import DEFERRED_WORK, Kind, SessionStatement
 from dejima.errors import DatabaseUnavailableError
 from dejima.frontends.context import RelayContext
+from dejima.frontends.limits import MAX_IDEMPOTENCY_KEY_BYTES
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.errors import FatalError, SqlError, check_outcome, convert_refusal
 from dejima.frontends.postgresql_relay.channel import BackendLostError, Channel, RelayedError, T
@@ -44,8 +45,8 @@ from dejima.sql import wire
 from dejima.sql.text import quote_name
 
 _RAISED_LEVEL = "isolation level repeatable read"
-_BEGIN_COMPLETE, _COMMIT_COMPLETE, _NOTIFY_COMPLETE = (
-    wire.build_message(b"C", tag) for tag in (b"BEGIN\0", b"COMMIT\0", b"NOTIFY\0")
+_BEGIN_COMPLETE, _COMMIT_COMPLETE, _NOTIFY_COMPLETE, _SET_COMPLETE = (
+    wire.build_message(b"C", tag) for tag in (b"BEGIN\0", b"COMMIT\0", b"NOTIFY\0", b"SET\0")
 )
 _CLEANUP_TAGS = {"close": b"CLOSE CURSOR\0", "release": b"RELEASE\0", "rollback": b"ROLLBACK\0"}
 """By keyword, for the commands whose cursor or savepoint an abort has removed."""
@@ -118,6 +119,13 @@ class Dispatcher:
             prepared = self.statements.resolve_command(command, state.database)
         statement = prepared.statement
         self.may_write, is_cleanup = statement.may_write, _is_cleanup(command, statement)
+        if (
+            statement.assigned_key
+            and transaction is None
+            and is_alone
+            and self._defer_key(command, statement)
+        ):
+            return
         if transaction is not None:
             self._channel.is_cleaning_up = is_cleanup and not transaction.lifecycle.is_implicit()
         if transaction is not None and transaction.locks.error is not None:
@@ -187,6 +195,15 @@ class Dispatcher:
             and self._may_become_read_only(statement)
         ):
             await self._raise_isolation(transaction)
+
+    def _defer_key(self, command: Command, statement: SessionStatement) -> bool:
+        """Answer a SET of the idempotency key that cannot fail, or return False."""
+        key = statement.assigned_key
+        if not (command.is_simple and key.isascii() and len(key) <= MAX_IDEMPOTENCY_KEY_BYTES):
+            return False
+        self._state.key.assign_value(key)
+        self._backend.output += _SET_COMPLETE
+        return True
 
     async def _find_next_stored_keys(self, names: list[str]) -> dict[str, int]:
         """Only the transaction that has locked a table can read its keys. Any other one gets a conflict."""
@@ -445,7 +462,7 @@ class Dispatcher:
 
     async def _check_statement(self, execution: Execution) -> None:
         """Apply the guards, inform the transaction, and add the calls that precede the statement."""
-        statement, state = execution.statement, self._state
+        statement, state, transaction = execution.statement, self._state, self.transaction
         if not self._has_write_token:
             if statement.needs_write_token:
                 raise SqlError(
@@ -454,9 +471,9 @@ class Dispatcher:
             if statement.kind is Kind.DATA:
                 refuse_shared_write(statement)
                 execution.calls.append(calls.SET_READ_ONLY)
-            if self.transaction is not None:
+            if transaction is not None:
                 may_change_session = statement.may_change_session or state.may_assign_key(execution)
-                self.transaction.effects.has_session_effect |= may_change_session
+                transaction.effects.has_session_effect |= may_change_session
                 self._may_notify |= statement.may_notify
         if (
             statement.forbids_block
@@ -469,12 +486,21 @@ class Dispatcher:
         changes_setting = state.check_assignments(execution, has_write_token=self._has_write_token)
         is_table_lock = statement.keyword == "lock" and not statement.names >= {"access", "share"}
         blocks_writes = statement.has_write or is_table_lock
-        if blocks_writes and self.transaction and "tcp_user_timeout" not in state.setting_names:
+        if (
+            transaction
+            and blocks_writes
+            and not transaction.has_tcp_timeout
+            and "tcp_user_timeout" not in state.setting_names
+        ):
             execution.calls.append(calls.SET_TCP_TIMEOUT)
+            transaction.has_tcp_timeout = True
         if statement.outcome_key:
             execution.calls.append(await state.build_outcome_call(execution))
-        if self.transaction is not None:
-            self.transaction.add_command(execution, changes_setting=changes_setting)
+        if transaction is not None:
+            transaction.add_command(execution, changes_setting=changes_setting)
+            transaction.effects.may_have_key |= statement.kind not in _ENDING_KINDS
+            if statement.kind is not Kind.DATA or statement.assignments or statement.has_effect:
+                transaction.has_tcp_timeout = False
 
     async def _run_control_statement(self, transaction: Transaction, execution: Execution) -> None:
         command, statement = execution.command, execution.statement
@@ -579,8 +605,12 @@ class Dispatcher:
         self._backend.capture.reset()
         self.statements.portals.clear()
         self.statements.portal_values.clear()
-        if not keeps_key and (transaction.uses_key() or (transaction.effects.has_error and not is_committed)):
-            await state.clear_key()
+        if not transaction.effects.may_have_key:
+            state.key.mark_empty()
+        elif not keeps_key and (
+            transaction.uses_key() or (transaction.effects.has_error and not is_committed)
+        ):
+            state.clear_key()
         state.forget_uncommitted(ends_transaction=True)
         if state.views.needs_calls() and self._backend.status == wire.IDLE:
             with suppress(RelayedError, BackendLostError):  # The client must still get the outcome.

@@ -36,6 +36,8 @@ class Effects(Struct, gc=False):
     has_audited_cursor: bool = False
     """A cursor may run code whose reads and writes only the server can report."""
     may_have_writing_cursor: bool = False
+    may_have_key: bool = False
+    """The idempotency key was not known to be empty at the start, or a statement could have set it."""
     has_error: bool = False
     """The client has received an error."""
 

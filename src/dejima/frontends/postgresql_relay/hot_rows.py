@@ -67,7 +67,7 @@ class HotRowWriter:
             is_own_refusal = outcome.error is not None and outcome.error.peer == self._service.name
             if not (is_own_refusal and outcome.status in (Status.REJECTED, Status.INVALID)):
                 check_outcome(outcome)
-                await self._state.clear_key()
+                self._state.clear_key()
                 [result], formats = outcome.results, get_result_formats(command)
                 backend.output += b"".join(row_descriptions if command.is_simple else ())
                 backend.output += b"".join(encode_row(row, type_oids, formats) for row in result.rows)

@@ -22,7 +22,7 @@ _PORTABLE_RESULT, _FORMATS_RESULT = 2, 3
 """The indexes of the results that a one-shot transaction with a Bind message stores after its responses."""
 _MAX_UNHASHED_BYTES = 4096
 _MAX_STORED_BYTES = 512 * 1024
-_SHOW_KEY = wire.build_call(f"SHOW {IDEMPOTENCY_KEY}".encode())
+SHOW_KEY = wire.build_call(f"SHOW {IDEMPOTENCY_KEY}".encode())
 
 
 class IdempotencyKey:
@@ -33,15 +33,18 @@ class IdempotencyKey:
         """Starts every key of a client with its own role, so that no other role gets its results."""
         self._channel = channel
         self._backend = channel.backend
-        self._empty_request_count = -1
+        self._known_value, self._known_request_count = b"", -1
 
     async def fetch_value(self) -> str:
         """Return the key with `prefix`, or "" if none is set. Raise `SqlError` if it is invalid."""
-        if self.is_known_empty():
-            return ""
-        [[data]] = await self._channel.run_calls(_SHOW_KEY)
+        if self._known_request_count != self._backend.request_count:
+            [[data]] = await self._channel.run_calls(SHOW_KEY)
+            self._record_value(data or b"")
+        return self.decode_value(self._known_value)
+
+    def decode_value(self, data: bytes | None) -> str:
+        """Like `fetch_value`, for the result of `SHOW_KEY`."""
         if not data:
-            self.mark_empty()
             return ""
         text = data.decode(self._backend.codec, "surrogateescape")
         try:
@@ -50,11 +53,19 @@ class IdempotencyKey:
             raise SqlError(errors.INVALID_PARAMETER_VALUE, str(error)) from None
 
     def is_known_empty(self) -> bool:
-        return self._empty_request_count == self._backend.request_count
+        return self._known_request_count == self._backend.request_count and not self._known_value
 
     def mark_empty(self) -> None:
-        """Record that the setting is empty, until the backend's next request."""
-        self._empty_request_count = self._backend.request_count
+        self._record_value(b"")
+
+    def assign_value(self, value: str) -> None:
+        """Outside a transaction, have the backend's next request set the key to the ASCII text `value`."""
+        self._backend.defer_setting(IDEMPOTENCY_KEY, value)
+        self._record_value(value.encode())
+
+    def _record_value(self, data: bytes) -> None:
+        """Record that the setting is `data`, until the backend's next request."""
+        self._known_value, self._known_request_count = data, self._backend.request_count
 
 
 class RepeatedKeyError(SqlError):

@@ -104,7 +104,7 @@ class RelaySession:
             if credentials and await self._channel.run_calls(_SHOW_ROLE) == [[b"none"]]:
                 raise ConnectionError("this minor version of the server ignores the start-up parameter role")
             if key:  # As a start-up parameter, it would return with each RESET.
-                await self._channel.run_calls(self._state.build_setting_call(guard.IDEMPOTENCY_KEY, key))
+                await self._channel.run_calls(self._backend.build_setting_call(guard.IDEMPOTENCY_KEY, key))
                 await self._state.key.fetch_value()
         except RoleLoginError as error:
             raise FatalError(error.sqlstate, str(error)) from None
@@ -414,7 +414,7 @@ class RelaySession:
             del backend.output[len(backend.output) - len(backend.completion) :]
         if transaction is None:
             if self._dispatcher.may_write or not isinstance(error, RelayedError):
-                await self._state.clear_key()
+                self._state.clear_key()
         elif (
             transaction.lifecycle.is_implicit()
             or transaction.lifecycle.is_committing()

@@ -13,7 +13,7 @@ from dejima.backends.postgresql.sessions.statements import (
 )
 from dejima.frontends import limits
 from dejima.frontends.pgwire.errors import check_limit
-from dejima.frontends.postgresql_relay.channel import BackendLostError, Channel, RelayedError
+from dejima.frontends.postgresql_relay.channel import Channel
 from dejima.frontends.postgresql_relay.commands import is_true_parameter, unpack_type_oids
 from dejima.frontends.postgresql_relay.idempotency import IdempotencyKey
 from dejima.frontends.postgresql_relay.pooled_settings import PooledSettings
@@ -119,20 +119,10 @@ class SessionState:
         negation = "" if deferrable == b"on" else "not "
         return f"isolation level {(isolation or b'').decode()} read {access} {negation}deferrable"
 
-    async def clear_key(self) -> None:
+    def clear_key(self) -> None:
         """Outside a transaction, empty the backend's idempotency key and set its last transaction id."""
-        try:
-            await self._channel.run_calls(
-                self.build_setting_call(IDEMPOTENCY_KEY, ""),
-                self.build_setting_call(LAST_TRANSACTION_ID, self.last_transaction_id),
-            )
-            self.key.mark_empty()
-        except (RelayedError, BackendLostError):  # The client must still get the outcome.
-            self._backend.close()
-
-    def build_setting_call(self, name: str, value: str) -> bytes:
-        escaped = value.replace("\\", "\\\\").replace("'", "''")
-        return self._backend.build_call(f"SET {name} = E'{escaped}'")
+        self.key.assign_value("")
+        self._backend.defer_setting(LAST_TRANSACTION_ID, self.last_transaction_id)
 
     def forget_modes(self) -> None:
         self.modes_by_options.clear()
@@ -194,7 +184,7 @@ class SessionState:
             data = key.encode(self._backend.codec)
             key = await self._fetch_text(wire.build_call(b"SELECT $1::text", [data], type_oids))
         outcome = await self._service.get_outcome(self.key.prefix + key)
-        return self.build_setting_call(OUTCOME_SETTING, outcome.status.value if outcome else "")
+        return self._backend.build_setting_call(OUTCOME_SETTING, outcome.status.value if outcome else "")
 
     async def _fetch_text(self, call: bytes) -> str:
         [[value]] = await self._channel.run_calls(call)

@@ -38,6 +38,7 @@ from dejima.frontends.postgresql_relay.claims import ClaimRun, add_claim_locks, 
 from dejima.frontends.postgresql_relay.commands import MAX_NAME_BYTES, split_arguments
 from dejima.frontends.postgresql_relay.effects import Effects
 from dejima.frontends.postgresql_relay.idempotency import (
+    SHOW_KEY,
     Transcript,
     build_reuse_error,
     convert_response,
@@ -66,7 +67,9 @@ class Transaction:
         self.locks = TransactionLocks(service, channel, state.database, self.abort)
         self.locks.inherited, state.commit_locks = state.commit_locks, {}
         self.lifecycle = Lifecycle()
-        self.effects = Effects()
+        self.effects = Effects(may_have_key=not state.key.is_known_empty())
+        self.has_tcp_timeout = False
+        """`SET_TCP_TIMEOUT` has run, and no later command can have undone it."""
         self.claim_runs: list[ClaimRun] = []
         self.transcript = Transcript()
         self.key = ""
@@ -79,6 +82,7 @@ class Transaction:
         self._savepoints: list[tuple[str, int, int]] = []
         """The name of each open savepoint, and the numbers of savepoints and of operations before it."""
         self._savepoint_count = 0
+        self._reads_key_at_rollback = False
         self._may_have_new_key = True
         """A statement may have changed the backend's key since `key` was read."""
         self._service = service
@@ -166,6 +170,7 @@ class Transaction:
         while savepoints and savepoints[-1][0] != name:
             savepoints.pop()
         if statement.kind is Kind.ROLLBACK_TO:
+            self.has_tcp_timeout = False
             if self.migration and savepoints and savepoints[-1][2] < len(self._operations):
                 message = "ROLLBACK TO cannot undo a write that precedes the first DDL; use ROLLBACK"
                 self.abort(
@@ -185,23 +190,19 @@ class Transaction:
 
     def add_command(self, execution: Execution, *, changes_setting: bool = False) -> None:
         """With `changes_setting`, the command changes a setting for the session."""
-        command, statement = execution.command, execution.statement
-        self.effects.has_effect |= statement.has_effect or changes_setting
-        self.effects.has_write |= statement.has_write
-        self.effects.has_held_cursor |= statement.holds_cursor
-        self.effects.drops_at_commit |= statement.changes_objects and statement.names >= {
-            "on",
-            "commit",
-            "drop",
-        }
+        command, statement, effects = execution.command, execution.statement, self.effects
+        effects.has_effect |= statement.has_effect or changes_setting
+        effects.has_write |= statement.has_write
+        effects.has_held_cursor |= statement.holds_cursor
+        effects.drops_at_commit |= statement.changes_objects and statement.names >= {"on", "commit", "drop"}
         if not (self.transcript.is_repetition() and _is_repeated(statement)):
-            self.effects.has_session_effect |= statement.has_session_effect or changes_setting
+            effects.has_session_effect |= statement.has_session_effect or changes_setting
         if self._savepoints and (statement.transaction_modes or "transaction_read_only" in statement.names):
-            self.effects.has_nested_modes = True  # The end of the savepoint restores the access mode.
+            effects.has_nested_modes = True  # The end of the savepoint restores the access mode.
             self._state.forget_modes()
-        self.effects.holds_locks |= statement.holds_locks
+        effects.holds_locks |= statement.holds_locks
         if statement.keyword == "lock":
-            self.effects.locked_tables |= self._planner.list_named_tables(execution.prepared.sql)
+            effects.locked_tables |= self._planner.list_named_tables(execution.prepared.sql)
         if not statement.is_repeatable:
             self._forbid_rerun(keeps_responses=statement.is_copy_in and self.lifecycle.is_implicit())
         elif self.bindings is not None and command.sql is None and command.statement_name is not None:
@@ -221,14 +222,23 @@ class Transaction:
         return self.effects.has_written() or has_locks or bool(self._operations)
 
     async def prepare_commit(self) -> bool:
-        """Read the key. Return whether the transaction must commit through the peer."""
+        """Return whether the peer must commit the transaction. This or `finish_capture` reads the key."""
         if self.transcript.is_repetition():
             return True
-        if self.effects.may_write or self.uses_key():
+        if self._operations and self._only_changes_rows():
+            self._reads_key_at_rollback = True
+            return True
+        if self.effects.may_have_key and (self.effects.may_write or self.uses_key()):
             self.key = await self._state.key.fetch_value()
         if self.effects.has_audited_cursor and self.effects.has_unmanaged_writes() and not self._needs_vote():
             await self.run_deferred_work()  # A deferred trigger may write a managed table.
         return self._needs_vote()
+
+    def _only_changes_rows(self) -> bool:
+        """Return whether the backend's next request is the rollback in `finish_capture`."""
+        effects = self.effects
+        has_further_work = self.migration or self._database.deferred_sql or effects.has_held_cursor
+        return not (has_further_work or effects.needs_backend_commit() or effects.has_temporary_writes)
 
     def _needs_vote(self) -> bool:
         return bool(self._operations or self.migration or (self.key and self.effects.has_written()))
@@ -650,17 +660,20 @@ class Transaction:
     async def finish_capture(self, *, rolls_back: bool) -> list[Operation]:
         """Return the operations that no subtransaction undid. With `rolls_back`, many stay compressed."""
         capture = self._backend.capture
+        queries = [SHOW_ISOLATION, SHOW_KEY] if self._reads_key_at_rollback else [SHOW_ISOLATION]
         self.locks.request_deferred_locks()  # The peer and the server then work at the same time.
         if rolls_back and not (self.effects.has_savepoints or self.effects.needs_confirmation):
-            rows = await self._channel.run_calls(SHOW_ISOLATION, ROLLBACK)
+            rows = await self._channel.run_calls(*queries, ROLLBACK)
             operations = self._operations
         else:
             rows = await self._channel.run_calls(
-                SHOW_ISOLATION,
+                *queries,
                 *self._backend.wrap_in_peer_role(self._backend.build_confirmation()),
                 *([ROLLBACK] if rolls_back else []),
             )
             operations = capture.take_confirmed_operations()
+        if self._reads_key_at_rollback:
+            self.key = self._state.key.decode_value(rows[1][0])
         if self.effects.assumes_new_snapshots and not (rows[0][0] or b"").startswith(b"read"):
             self._state.forget_modes()
             raise StepError("conflict", "the default isolation level has changed", status=Status.OVERLOADED)

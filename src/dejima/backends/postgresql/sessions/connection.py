@@ -7,7 +7,7 @@ from contextlib import suppress
 from greenlet import getcurrent
 
 from dejima.backends.postgresql.schema.triggers import NOTICE_CODES
-from dejima.backends.postgresql.sessions.calls import CATALOG_PATH, SET_PATH_SQL
+from dejima.backends.postgresql.sessions.calls import BEGIN, CATALOG_PATH, COMMIT, SET_PATH_SQL
 from dejima.backends.postgresql.sessions.encodings import find_codec
 from dejima.backends.postgresql.sessions.login import Endpoint
 from dejima.backends.postgresql.trials.capture import Capture
@@ -28,7 +28,6 @@ _CONTROL_TYPES = frozenset(b"ZENSAGRK")
 _STREAMED_TYPES = frozenset(b"Dd")
 _ALL_HIDDEN = -1
 _COPY_FAIL = wire.build_message(b"f", b"canceled\0")
-_BEGIN = wire.build_call(b"BEGIN")
 _USE_PEER_ROLE, _USE_CLIENT_ROLE = map(wire.build_call, (b"SET LOCAL ROLE NONE", b"SET LOCAL role = DEFAULT"))
 _SAVE_PATH, _RESTORE_PATH = (
     wire.build_call(
@@ -94,6 +93,13 @@ class SessionConnection(asyncio.Protocol):
         """Set by PREPARE TRANSACTION, which keeps the transaction's settings whatever its outcome."""
         self._endpoint = endpoint
         self.has_deferred_begin = False
+        self.deferred_calls: dict[str, bytes] = {}
+        """By subject, the calls that commit before the next request. Add one only outside a transaction.
+
+        They return no rows. If one fails, the connection closes.
+        """
+        self._remaining_close_count: int | None = None
+        """While `deferred_calls` run, the value that `_hidden_close_count` has after them."""
         self._backend_key = b""
         self._authentication: Generator[None, bytes, None] | None = None
         self._partial_message = bytearray()
@@ -121,25 +127,46 @@ class SessionConnection(asyncio.Protocol):
         self._needs_sync = needs_sync
         self.request_count += 1
         if self.has_deferred_begin:
-            self.has_deferred_begin, calls = False, [_BEGIN, *calls]
+            self.has_deferred_begin, calls = False, [BEGIN, *calls]
         if calls:
             self.rows, call_messages = [], b"".join(calls)
             self._hidden_close_count = wire.count_close_messages(call_messages)
             self._is_simple_query = messages.startswith(b"Q")
             messages = call_messages + messages
+        if self.deferred_calls:
+            messages = self._take_deferred_calls() + messages
         self._write(messages)
+
+    def _take_deferred_calls(self) -> bytes:
+        """Return `deferred_calls` in a block of their own, which no rollback of the client can undo."""
+        call_messages = b"".join([BEGIN, *self.deferred_calls.values(), COMMIT])
+        self.deferred_calls.clear()
+        if self._hidden_close_count == _ALL_HIDDEN:
+            self._remaining_close_count = _ALL_HIDDEN - wire.count_close_messages(call_messages)
+        else:
+            self._remaining_close_count = self._hidden_close_count
+            self._hidden_close_count += wire.count_close_messages(call_messages)
+        return call_messages
 
     def send_calls(self, calls: Sequence[bytes]) -> None:
         """Send messages of the peer, whose responses the client does not see."""
         self.rows, self.descriptions, self._hidden_close_count = [], [], _ALL_HIDDEN
         self._is_simple_query = False
         self._resume_reading()
-        begin, self.has_deferred_begin = _BEGIN if self.has_deferred_begin else b"", False
+        begin, self.has_deferred_begin = BEGIN if self.has_deferred_begin else b"", False
         self.send_request(b"".join([begin, *calls, SYNC]))
 
     def defer_begin(self) -> None:
         """Open a transaction block with the next request."""
         self.has_deferred_begin, self.status = True, wire.IN_TRANSACTION
+
+    def defer_setting(self, name: str, value: str) -> None:
+        """Add a SET to `deferred_calls`."""
+        self.deferred_calls[name] = self.build_setting_call(name, value)
+
+    def build_setting_call(self, name: str, value: str) -> bytes:
+        escaped = value.replace("\\", "\\\\").replace("'", "''")
+        return self.build_call(f"SET {name} = E'{escaped}'")
 
     def build_call(self, sql: str, *arguments: str) -> bytes:
         """Like `wire.build_call`. Only its rows, notices and errors use the client's encoding.
@@ -310,6 +337,7 @@ class SessionConnection(asyncio.Protocol):
     def _handle_control_message(self, message_type: int, message: bytes) -> None:
         if message_type == _READY:
             self.status, self.is_running, self._hidden_close_count = message[5], False, 0
+            self._remaining_close_count = None
             self._set_request_size(0)
             if self._cancel_timer is not None:
                 self._stop_cancel_timer()
@@ -317,6 +345,12 @@ class SessionConnection(asyncio.Protocol):
             self._handle_notice(message)
         elif message_type == _ERROR:
             self.error = wire.parse_fields(message)
+            if (
+                self._remaining_close_count is not None
+                and self._hidden_close_count > self._remaining_close_count
+            ):
+                self.is_closed = True  # The client must not continue with an outdated key.
+                return self._transport.abort()
             self._needs_sync |= self._is_simple_query and self._hidden_close_count > 0
             self._end_copy()
         elif message_type == _AUTHENTICATION:

@@ -114,6 +114,8 @@ class SessionStatement(Struct):
     """Whatever the planner derived from `query`."""
     outcome_key: str = ""
     """The argument of dejima_outcome."""
+    assigned_key: str = ""
+    """The idempotency key, if the statement is the usual SET of one."""
 
 
 DEFERRED_WORK = SessionStatement(
@@ -167,7 +169,7 @@ def match_key_assignment(sql: str) -> SessionStatement | None:
     """Classify the usual SET of the idempotency key. Its text never repeats, so no cache should hold it."""
     if match := _SET_KEY_PATTERN.fullmatch(sql):
         assignment = Assignment(f"'{guard.IDEMPOTENCY_KEY}'", match[1], False)
-        return SessionStatement(Kind.UTILITY, "set", assignments=[assignment])
+        return SessionStatement(Kind.UTILITY, "set", assignments=[assignment], assigned_key=match[1][1:-1])
     return None
 
 
