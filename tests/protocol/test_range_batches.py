@@ -8,11 +8,11 @@ from unittest.mock import patch
 
 import pytest
 
-from dejima.config.model import Group, RejectRule, Share
+from dejima.config.model import Group, RejectRule, Settings, Share
 from dejima.engine.jobs import RunTrials
-from dejima.model.transactions import Status
+from dejima.model.transactions import Refusal, Status
 from dejima.protocol.consensus.witness_messages import Accept
-from dejima.protocol.messages import Confirm, Decision, Delta, Finished, Vote
+from dejima.protocol.messages import Confirm, Decision, Delta, Finished, Vote, VoteType
 from dejima.verification.simulation.network import Conditions
 from tests.protocol import scenarios
 from tests.protocol.batch_runs import run_batch_seed
@@ -31,11 +31,12 @@ UPDATE vehicle SET value = new.id
 WHERE id = (SELECT id FROM vehicle WHERE zone = new.zone AND value IS NULL ORDER BY since LIMIT 1)"""
 CANCEL = "DELETE FROM ride WHERE id = old.id; UPDATE vehicle SET value = NULL WHERE value = old.id"
 NO_VEHICLE = RejectRule("old.id IS NULL AND NOT EXISTS (SELECT 1 FROM vehicle WHERE value = new.id)", "none")
+BOOK_WITH_COUNT = SqlAction("INSERT INTO ride SELECT 99, 0, n FROM total")
 FIRST_QUEUED_RIDE = 2
 """Two claims keep their own attempts. The next one finds the range contended."""
 
 
-def create_scenario(fleet_rejection="0", app_schema="", book_sql=BOOK, **share_options):
+def create_scenario(fleet_rejection="0", app_schema="", book_sql=BOOK, settings=None, **share_options):
     view = "SELECT id, zone, value FROM"
     peers, shares = {}, []
     for index, app in enumerate(APPS):
@@ -50,7 +51,11 @@ def create_scenario(fleet_rejection="0", app_schema="", book_sql=BOOK, **share_o
         peers[fleet] = (VEHICLES.format(condition), Share(fleet, "entry", vehicles, reject=(rule,)))
         shares.append(Share(fleet, "entry", vehicles))
     scenario = create_rule_scenario(
-        None, ("id", "zone", "value"), {"write_trace": None}, d=(RIDES + VEHICLES.format(1), *shares), **peers
+        settings,
+        ("id", "zone", "value"),
+        {"write_trace": None},
+        d=(RIDES + VEHICLES.format(1), *shares),
+        **peers,
     )
     scenario.cluster.network.conditions = Conditions(0.0025, 0.0025, is_ordered=True)
     return scenario
@@ -158,6 +163,27 @@ def test_cancellation_joins_a_batch_whose_claim_takes_its_vehicle():
     check_assignments(scenario, bookings)
 
 
+def test_cancellation_between_a_refused_batch_and_its_retry_joins_the_queue():
+    scenario = create_scenario("new.value = 8")
+    assert scenario.wait_for_status(*book_rides(scenario, [0])) is Status.COMMITTED
+    refusals = scenario.hold_messages(Vote, vote_type=VoteType.NO)
+    bookings = book_rides(scenario, range(1, 14))
+    scenario.wait_until(lambda: refusals.packets)
+    deliveries = scenario.hold_results("d", RunTrials, 1)
+    cancellation = scenario.submit_transaction("a", SqlAction("DELETE FROM ride WHERE id = 0"))
+    scenario.wait_until(lambda: deliveries)
+    retries = scenario.hold_results("d", RunTrials, 1)
+    scenario.release_messages(refusals)
+    scenario.wait_until(lambda: retries)
+    deliveries[0]()
+    scenario.run_for(0.001)
+    retries[0]()
+
+    assert scenario.wait_for_status(cancellation) is Status.COMMITTED
+    assert scenario.get_counter("lock_waits") == scenario.get_counter("replayed_bases") == 0
+    assert Counter(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED: 12, Status.REJECTED: 1}
+
+
 def test_interactive_transaction_keeps_its_locks_across_an_aborted_batch():
     scenario = create_scenario(
         "new.value = 4", "CREATE TABLE total (n INTEGER); INSERT INTO total VALUES (0)"
@@ -176,8 +202,8 @@ def test_interactive_transaction_keeps_its_locks_across_an_aborted_batch():
     check_assignments(scenario, [*bookings, session])
 
 
-def test_write_is_not_replayed_after_a_step_that_changed_what_it_read():
-    """Each booking at a stores a count that the putback of an earlier step of its batch may raise."""
+def create_counting_scenario():
+    """App a also gets the rides of b, and counts them in a private row."""
     view, rides = "SELECT id, zone, value FROM ride", "SELECT id, zone, value FROM ride WHERE id % 3 = {}"
     counter = "CREATE TABLE total (n INTEGER); INSERT INTO total VALUES (0);"
     count_ride = "INSERT INTO ride VALUES (new.id, new.zone, new.value); UPDATE total SET n = n + 1"
@@ -193,14 +219,37 @@ def test_write_is_not_replayed_after_a_step_that_changed_what_it_read():
         ),
     )
     scenario.cluster.network.conditions = Conditions(0.0025, 0.0025, is_ordered=True)
+    return scenario
+
+
+def test_write_is_not_replayed_after_a_step_that_changed_what_it_read():
+    scenario = create_counting_scenario()
     bookings = book_rides(scenario, range(1, 18, 3))
-    sql = "INSERT INTO ride SELECT 99, 0, n FROM total"
-    bookings += [scenario.submit_transaction("a", SqlAction(sql)), *book_rides(scenario, range(19, 30, 3))]
+    bookings += [scenario.submit_transaction("a", BOOK_WITH_COUNT), *book_rides(scenario, range(19, 30, 3))]
 
     assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
     assert scenario.get_counter("returned_writes") == 1
     earlier_count = list(get_assignments(scenario).values()).index(99)
     assert scenario.select_rows("d", "SELECT value FROM ride WHERE id = 99") == [(earlier_count,)]
+
+
+def test_batch_that_waits_for_a_ticket_of_its_successor_needs_no_vote_timeout():
+    scenario = create_counting_scenario()
+    held = scenario.cluster.network.add_filter(
+        lambda packet: (
+            packet.receiver == "a" and isinstance(packet.message, Delta) and packet.message.header.batch
+        )
+    )
+    bookings = book_rides(scenario, range(1, 18, 3))
+    scenario.wait_until(lambda: held.packets and scenario.select_rows("a", "SELECT n FROM total") == [(2,)])
+    bookings.append(scenario.submit_transaction("a", BOOK_WITH_COUNT))
+    scenario.wait_until(lambda: len(held.packets) == 2)
+    scenario.cluster.network.remove_filter(held, drop=False)
+
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+    assert scenario.get_counter("wounded_attempts") > 0
+    assert scenario.get_counter("vote_timeouts") == 0
+    assert scenario.select_rows("d", "SELECT value FROM ride WHERE id = 99") == [(6,)]
 
 
 def test_write_is_acknowledged_without_the_members_of_other_steps():
@@ -296,6 +345,28 @@ def test_slow_trial_of_one_range_does_not_stop_another_range():
     assert get_assignments(scenario) == {100: 30}
     deliveries[0]()
     assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+
+
+def test_backlog_of_one_range_leaves_the_origin_its_limit_of_active_transactions():
+    scenario = create_scenario(settings=Settings(max_active_transactions=16))
+    deliveries = scenario.hold_results("d", RunTrials, 1)
+    bookings = book_rides(scenario, range(0, 60, 3))
+    scenario.run_for(0.4)
+    [other] = book_rides(scenario, [99], zone=1)
+
+    assert scenario.wait_for_status(other) is Status.COMMITTED
+    deliveries[0]()
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+
+
+def test_stopping_origin_returns_no_write_of_another():
+    scenario = create_scenario()
+    bookings = book_rides(scenario, range(12))
+    scenario.nodes["c"].node.refuse_new_attempts(Refusal(Status.UNAVAILABLE, "draining", "it stops", "c"))
+
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+    counters = [scenario.nodes[app].get_status().counters for app in APPS]
+    assert [each.get("returned_writes", 0) for each in counters] == [0, 0, 4]
 
 
 def test_claim_may_amend_its_request():

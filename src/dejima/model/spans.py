@@ -17,7 +17,7 @@ from zlib import crc32
 
 from msgspec import msgpack
 
-from dejima.model.changes import EXCLUSIVE, LockKey, LockSet
+from dejima.model.changes import EXCLUSIVE, READ, LockKey, LockSet
 
 SPAN = "dejima_span"
 HAS_SPANS: LockKey = (SPAN,)
@@ -31,6 +31,16 @@ _encode_key = msgpack.Encoder().encode
 def create_range_span(name: str, low: int, high: int, leading_values: LockKey = ()) -> LockKey:
     """With `leading_values`, the span covers `(name, *leading_values, value)` instead."""
     return SPAN, name, low, high, b"", *leading_values
+
+
+def remove_nested_spans(locks: LockSet) -> None:
+    """Drop each read span that lies within the widest one of its range, as those of successive claims do."""
+    spans = [key for key, mode in locks.items() if key[0] == SPAN and mode == READ and key[4:5] == (b"",)]
+    widest_spans: dict[LockKey, LockKey] = {}
+    for span in sorted(spans, key=lambda span: span[2] - span[3]):
+        widest = widest_spans.setdefault((span[1], *span[5:]), span)
+        if widest is not span and widest[2] <= span[2] and span[3] <= widest[3]:
+            del locks[span]
 
 
 def pack_locks(locks: LockSet) -> LockSet:

@@ -91,7 +91,7 @@ class Delta(_Message, tag=1):
     side_effects: tuple[tuple[int, SideEffect, Sequence[Row] | None], ...] = ()
     """Each has a step index and an item of its `Accepted.side_effects` for `group`."""
     is_only_delta: bool = False
-    """The sender has sent the same changes to no other member, and none to another group."""
+    """With `Header.may_transfer`: the sender has sent no changes to another member or group."""
 
 
 class DeltaOffer(_Message, tag=70):
@@ -123,8 +123,10 @@ class Progress(_Message, tag=73):
     """The sender is still working on this attempt, so its vote is not lost."""
 
     number: int
+    is_queued: bool = False
+    """It waits for a batch of a contended range. That is no lock wait, so it wounds nobody."""
     is_stalled: bool = False
-    """It waits in the queue of a range that commits nothing. That is no lock wait, so it wounds nobody."""
+    """That range commits nothing."""
 
 
 class VoteType(IntEnum):

@@ -21,7 +21,7 @@ from dejima.engine import waiting
 from dejima.engine.backend import Backend
 from dejima.engine.interface import Trial, TrialRequest
 from dejima.model.changes import LockKey, LockSet, Row
-from dejima.model.spans import have_conflict
+from dejima.model.spans import HAS_SPANS, have_conflict, remove_nested_spans
 from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER, Claim
 from dejima.rules.locks.conditions import get_parameter_key
 from dejima.rules.locks.planner import LockPlanner
@@ -86,6 +86,8 @@ class ClaimRegistry:
                 trial.claimed_keys = [key for key, each in self.claimants.items() if each is request]
                 trial.skippable_keys = self.skippable_keys.get(id(request), ())
             for request, trial in zip(requests, trials, strict=True):
+                if len(request.steps) > 1 and HAS_SPANS in trial.locks:
+                    remove_nested_spans(trial.locks)
                 if request.skipped_base:
                     skipped_locks = self._planner.lock_skipped_rows(request.skipped_base)
                     trial.needs_base = have_conflict(trial.locks, skipped_locks)

@@ -131,6 +131,8 @@ class Coordinator:
         self._groups = GroupsByLabel()
         self.collecting: dict[int, CoordinatorState] = {}
         """Attempts that this peer may still abort, or promise a floor for."""
+        self._queued_numbers: set[int] = set()
+        """Of those that wait in another peer's queue. It may lag a tick behind."""
         self._proposed: dict[int, CoordinatorState] = {}
         self.leads = Leads(self._clock, self._outbox, self._links, self._order)
         self._private_count = 0
@@ -223,6 +225,10 @@ class Coordinator:
         attempt.enter_phase(CoordinatorPhase.ENDED)
         attempt.policy.handle_local_commit(attempt)
 
+    def count_active(self) -> int:
+        """Count the collecting attempts, without the backlogs of ranges, which their owners limit."""
+        return len(self.collecting) - len(self._queued_numbers)
+
     def validate_state(self) -> None:
         for attempt in (self.collecting | self._proposed).values():
             attempt.validate_state()
@@ -262,6 +268,8 @@ class Coordinator:
     def handle_progress(self, sender: str, progress: Progress) -> None:
         if (attempt := self.collecting.get(progress.number)) is not None:
             attempt.progress_tick = self._clock.tick
+            if progress.is_queued:
+                self._queued_numbers.add(progress.number)
             if progress.is_stalled and attempt.is_blocking:  # Whatever it blocks may hold up its queue.
                 self.abort_attempt(attempt, Conflict())
 
@@ -307,6 +315,7 @@ class Coordinator:
 
     def _handle_tick(self) -> None:
         clock = self._clock
+        self._queued_numbers &= self.collecting.keys()
         for attempt in list(self.collecting.values()):
             age_ticks = clock.tick - attempt.participation.start_tick - clock.slack_ticks
             if (
@@ -342,6 +351,10 @@ class Coordinator:
         """End an attempt that has not been proposed, as soon as no batch can commit its write."""
         if attempt.is_bound:
             attempt.deferred_abort = attempt.deferred_abort or reason
+            # Whoever waited for the ticket before that batch shared its locks has not wounded the batch.
+            batch_id = attempt.participation.transactions[0].attempt_id
+            assert batch_id is not None
+            self._outbox.send(attempt.owner, Wound(batch_id[1]))
             return
         del self.collecting[attempt.participation.header.number]
         if not isinstance(reason, Diverted):

@@ -161,8 +161,7 @@ class Executor:
             )
             if may_rerun and self._unbatch_sessions(participation, steps):
                 return None
-            ranked_range = participation.range_key and self._ranges.get_ranked_range(participation)
-            run = yield from self._trials.run_steps(participation, steps, predecessors, ranked_range)
+            run = yield from self._waits.run_steps(participation, steps, predecessors)
             if run is None:
                 continue
             if client_run is not None and is_replayed:

@@ -4,10 +4,11 @@ from dataclasses import dataclass
 
 from dejima.protocol.attempts import pipeline
 from dejima.protocol.attempts.participant_state import ParticipantState, Phase
+from dejima.protocol.attempts.steps import Steps
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.trials import AttemptTrials, TrialRun
 from dejima.protocol.contention.hot_keys import HotKeys
-from dejima.protocol.contention.ranges import ClaimedRanges
+from dejima.protocol.contention.ranges import ClaimedRange, ClaimedRanges
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.trial_runner import Evaluation, Wait
@@ -58,8 +59,34 @@ class LockWaits:
             return None
         return pipeline.extend_predecessors(participation, earlier_turns) or linked
 
+    def run_steps(
+        self, participation: ParticipantState, steps: Steps, predecessors: pipeline.Predecessors
+    ) -> Evaluation[TrialRun | None]:
+        """Like `AttemptTrials.run_steps`. No later claim of the same range starts its trial meanwhile."""
+        claimed = self._ranges.get_range(participation)
+        if claimed is None or claimed.running is not participation:
+            ranked_range = claimed.key if claimed and claimed.head_span else None
+            return self._trials.run_steps(participation, steps, predecessors, ranked_range)
+        return self._run_claims(claimed, participation, steps, predecessors)
+
+    def _run_claims(
+        self,
+        claimed: ClaimedRange,
+        participation: ParticipantState,
+        steps: Steps,
+        predecessors: pipeline.Predecessors,
+    ) -> Evaluation[TrialRun | None]:
+        claimed.job_count += 1
+        try:
+            ranked_range = claimed.head_span and claimed.key
+            return (yield from self._trials.run_steps(participation, steps, predecessors, ranked_range))
+        finally:
+            claimed.job_count -= 1
+
     def lock_run(self, participation: ParticipantState, run: TrialRun) -> Wait | None:
         """Like `TrialRunner.lock_trial`. `wait_for_locks` takes the place of `Wait.RESUME`."""
+        if self._ranges.queued and self._ranges.route_head_write(participation, run.trial.locks):
+            return Wait.RESUME
         wait, batch = self._trials.lock_run(participation, run), participation.header.batch
         if wait is None:
             self._ranges.record_trial(participation)

@@ -277,7 +277,7 @@ class Participant:
         if idle_ticks >= _COORDINATOR_PROBE_TICKS and participation.predecessors:
             self._resolve_deadlock(participation)
         if self._clock.tick % _PROGRESS_INTERVAL_TICKS == 0 and self._is_working(participation):
-            self._outbox.send(coordinator, Progress(number))
+            self._outbox.send(coordinator, Progress(number, participation.is_queued))
         is_awaited = participation.waiters or participation.successors
         if is_awaited and participation.header.batch is None and not participation.is_blocking:
             participation.is_blocking = True

@@ -201,7 +201,7 @@ class Propagator:
                 if header.batch is not None and header.batch.is_transferred:
                     header = structs.replace(header, batch=_select_steps(header.batch, steps))
                 delta = Delta(header, group, state.fingerprint, tag, ancestors, steps)
-                delta.is_only_delta = len(outgoing) == len(state.others) == 1
+                delta.is_only_delta = header.may_transfer and len(outgoing) == len(state.others) == 1
                 for index in steps:
                     if type(result := results[index]) is Accepted and result.side_effects:
                         items = result.side_effects.items()

@@ -98,8 +98,7 @@ class RangeScheduler:
             if queue.waiting:
                 self._alarm.time = min(self._alarm.time, queue.start_batch())
             elif not queue.batches:
-                claimed.has_queue = False
-                del self.queues[claimed]
+                del self.queues[claimed], self.ranges.queued[claimed]
 
     def _queue_write(self, claimed: ClaimedRange, ticket: ParticipantState, is_claim: bool) -> None:
         assert ticket.transferable_delta is not None
@@ -109,7 +108,7 @@ class RangeScheduler:
 
     def get_queue(self, claimed: ClaimedRange) -> "RangeQueue":
         if claimed not in self.queues:
-            self.queues[claimed], claimed.has_queue = RangeQueue(self, claimed), True
+            self.queues[claimed], self.ranges.queued[claimed] = RangeQueue(self, claimed), None
         return self.queues[claimed]
 
     def _handle_tick(self) -> None:
@@ -166,7 +165,7 @@ class RangeQueue(BatchPolicy):
             self._report_tick = clock.tick
             for write in chain(self.waiting, *(writes.values() for writes in self.batches.values())):
                 coordinator, number = write.ticket.attempt_id
-                scheduler.outbox.send(coordinator, Progress(number, is_stalled=True))
+                scheduler.outbox.send(coordinator, Progress(number, is_queued=True, is_stalled=True))
         for attempt, writes in self.batches.items():
             # A ticket ends here once its origin is suspected, long before that origin is unreachable.
             if attempt.phase is CoordinatorPhase.COLLECTING and any(
@@ -227,10 +226,17 @@ class RangeQueue(BatchPolicy):
                     if write.abort_count >= _MAX_ABORT_COUNT:
                         self._scheduler.refuse_write(write)
             case _:
-                for index in reason.steps if isinstance(reason, Failed) and reason.steps else writes:
-                    if index in writes:
-                        self._scheduler.refuse_write(writes[index])
+                failed_steps = self._find_failed_steps(attempt, reason) if isinstance(reason, Failed) else ()
+                for index in sorted(writes.keys() & failed_steps or writes):
+                    self._scheduler.refuse_write(writes[index])
         self.waiting.extendleft(reversed(writes.values()))
+
+    def _find_failed_steps(self, attempt: CoordinatorState, reason: Failed) -> Collection[int]:
+        """Return the steps that are known to need the member of `reason`."""
+        roster, member = self._scheduler.roster, reason.refusal.peer
+        groups = {name for name, group in roster.alliance.groups.items() if member in group.members}
+        sent = (entry for output in attempt.participation.cascade.outputs for entry in output.groups.items())
+        return reason.steps or {index for group, steps in sent if group in groups for index in steps}
 
     def _select_probes(
         self, writes: dict[int, _Write], refusals: dict[int, Refusal], batch: ParticipantState

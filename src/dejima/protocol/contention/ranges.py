@@ -10,8 +10,8 @@ from dataclasses import dataclass, field
 
 from dejima.engine.interface import Step
 from dejima.engine.jobs import LockEstimator
-from dejima.model.changes import EXCLUSIVE, WRITE, LockKey, LockSet
-from dejima.model.spans import HAS_SPANS, SPAN
+from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
+from dejima.model.spans import HAS_SPANS, SPAN, have_conflict
 from dejima.model.transactions import Refusal, Status
 from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
 from dejima.protocol.attempts.pipeline import MAX_PREDECESSOR_COUNT
@@ -47,18 +47,27 @@ class ClaimedRange:
     """The attempts that have changed the range in a claim's trial, in execution order, until their apply."""
     is_empty: bool = False
     """The last claim changed nothing, so the next ones probably need only read locks."""
-    is_ranked: bool = False
-    """See `TrialRequest.ranked_range`."""
-    has_queue: bool = False
-    """A `RangeQueue` has writes for this range."""
+    head_span: LockKey | None = None
+    """The ranks that the last claim has locked, up to its row."""
+    job_count: int = 0
+    """Of the claims' running trials. That of an aborted attempt still locks its rows in the database."""
 
 
-def _find_spanned_range(locks: LockSet) -> LockKey | None:
-    """Return the key of a range from which an ordered claim with `locks` has taken rows."""
+def _find_claim_span(locks: LockSet) -> LockKey | None:
+    """Return the span of an ordered claim with `locks` that has taken rows."""
     for key in locks if HAS_SPANS in locks else ():
-        if key[0] == SPAN and key != HAS_SPANS and locks.get(range_key := (key[1], *key[5:]), 0) & WRITE:
-            return range_key
+        if key[0] == SPAN and key != HAS_SPANS and locks.get(_get_range_key(key), 0) & WRITE:
+            return key
     return None
+
+
+def _get_range_key(span: LockKey) -> LockKey:
+    return span[1], *span[5:]
+
+
+def _is_claim(claimed: ClaimedRange, locks: LockSet) -> bool:
+    span = _find_claim_span(locks)
+    return locks[claimed.key] == EXCLUSIVE or (span is not None and _get_range_key(span) == claimed.key)
 
 
 def _find_contended_key(
@@ -95,6 +104,8 @@ class ClaimedRanges:
         self.ranges: dict[LockKey, ClaimedRange] = {}
         self.active: dict[ClaimedRange, None] = {}
         """The ranges with a `trial_queue`."""
+        self.queued: dict[ClaimedRange, None] = {}
+        """The ranges for which a `RangeQueue` has writes."""
         self.queue_write: Callable[[ClaimedRange, ParticipantState, bool], None]
         """Passes an attempt to the `RangeQueue` of a range, and tells whether it is a claim."""
         self._clock.add_timer(self._remove_idle_ranges, lambda: self.ranges)
@@ -104,7 +115,7 @@ class ClaimedRanges:
         key = participation.range_key or self._estimator.find_claimed_range(filter(None, steps))
         if key is None:
             return False
-        claimed = self._get_range(key)
+        claimed = self._add_range(key)
         is_own_batch, participation.range_key = participation.range_key is not None, key
         if not is_own_batch:
             if claimed.is_empty:
@@ -121,24 +132,36 @@ class ClaimedRanges:
         self._start_next_trial(claimed)
         return claimed.running is not participation or bool(claimed.writers)
 
+    def route_head_write(self, participation: ParticipantState, locks: LockSet) -> bool:
+        """Like `route_conflict`, before `locks` are requested. Return whether the attempt needs no locks.
+
+        Between an aborted batch and its retry no claim blocks a write, but the retry would have to replay it.
+        """
+        for claimed in (
+            self.queued if participation.transferable_delta and not participation.held_locks else ()
+        ):
+            span = claimed.head_span
+            if span and claimed.key in locks and have_conflict(locks, {span: READ, HAS_SPANS: 0}):
+                return self._transfer_write(claimed, participation, _is_claim(claimed, locks))
+        return False
+
     def route_conflict(self, participation: ParticipantState, locks: LockSet) -> None:
         """Pass an attempt that awaits `locks` to the queue of the range in which it conflicts, if any."""
-        if participation.transferable_delta is None or participation.held_locks:
+        if participation.transferable_delta is None or participation.held_locks or participation.is_queued:
             return
         rivals = [each for each in participation.blockers if isinstance(each, ParticipantState)]
         for rival in rivals:
             key = rival.range_key
             claimed = self.ranges.get(key) if key and locks.get(key, 0) & WRITE else None
             if claimed and self._is_contended(claimed):
-                is_claim = locks[claimed.key] == EXCLUSIVE or claimed.key == _find_spanned_range(locks)
-                self._transfer_write(claimed, participation, is_claim)
+                self._transfer_write(claimed, participation, _is_claim(claimed, locks))
                 return
         if len(rivals) >= _MIN_RIVAL_COUNT and (key := _find_contended_key(participation, rivals, locks)):
-            self._transfer_write(self._get_range(key), participation, is_claim=True)
+            self._transfer_write(self._add_range(key), participation, is_claim=True)
 
     def wait_for_range(self, participation: ParticipantState) -> Evaluation[None]:
         """Wait for the trials of the earlier claims. A queued or failed attempt never continues."""
-        claimed = self.ranges.get(participation.range_key or ())
+        claimed = self.get_range(participation)
         while claimed is None or claimed.running is not participation:
             participation.has_waited = True
             self._outbox.counters["claim_waits"] += 1
@@ -146,37 +169,39 @@ class ClaimedRanges:
 
     def record_trial(self, participation: ParticipantState) -> None:
         """`participation` has a valid trial, and holds its locks."""
-        spanned_key = _find_spanned_range(participation.held_locks)
+        span = _find_claim_span(participation.held_locks)
+        spanned_key = span and _get_range_key(span)
         if (key := participation.range_key or spanned_key) is None:
             return
-        claimed, participation.range_key = self._get_range(key), key
+        claimed, participation.range_key = self._add_range(key), key
         claimed.is_empty = not participation.held_locks.get(key, 0) & WRITE
-        claimed.is_ranked |= key == spanned_key
+        claimed.head_span = span if key == spanned_key else claimed.head_span
         claimed.progress_tick = self._clock.tick
         if not claimed.is_empty and participation not in claimed.writers:
             claimed.writers.append(participation)
 
     def list_writers(self, participation: ParticipantState) -> list[ParticipantState]:
         """Return the attempts on whose operations the first trial of `participation` should run."""
-        claimed = self.ranges.get(participation.range_key or ())
+        claimed = self.get_range(participation)
         if claimed is None or claimed.running is not participation or participation.held_locks:
             return []
         return self._prune_writers(claimed)
 
-    def get_ranked_range(self, participation: ParticipantState) -> LockKey | None:
-        claimed = self.ranges.get(participation.range_key or ())
-        return claimed.key if claimed and claimed.is_ranked else None
+    def get_range(self, participation: ParticipantState) -> ClaimedRange | None:
+        return self.ranges.get(participation.range_key) if participation.range_key else None
 
     def may_start_trial(self, claimed: ClaimedRange) -> bool:
         """Return whether a new claim can follow all writers of `claimed`, or must wait for their locks."""
         writers = self._prune_writers(claimed)
-        if not writers or self._clock.tick - claimed.progress_tick > STALL_TICKS + self._clock.slack_ticks:
+        if self._clock.tick - claimed.progress_tick > STALL_TICKS + self._clock.slack_ticks:
             return True
+        if claimed.job_count or not writers:
+            return not claimed.job_count
         return (
             self._roster.alliance.settings.pipelining
             and len(writers) < _MAX_WRITER_COUNT
             and not (
-                claimed.has_queue and sum(not each.is_decided for each in writers) > _MAX_UNDECIDED_COUNT
+                claimed in self.queued and sum(not each.is_decided for each in writers) > _MAX_UNDECIDED_COUNT
             )
             and all(each.execution and each.execution.vote_type is VoteType.YES for each in writers)
         )
@@ -214,9 +239,9 @@ class ClaimedRanges:
 
     def _is_contended(self, claimed: ClaimedRange) -> bool:
         undecided_count = sum(not each.is_decided for each in claimed.writers) + len(claimed.trial_queue)
-        return claimed.has_queue or undecided_count >= _MIN_CONTENDED_COUNT
+        return claimed in self.queued or undecided_count >= _MIN_CONTENDED_COUNT
 
-    def _get_range(self, key: LockKey) -> ClaimedRange:
+    def _add_range(self, key: LockKey) -> ClaimedRange:
         if key not in self.ranges:
             self.ranges[key] = ClaimedRange(key, self._clock.tick)
         return self.ranges[key]
@@ -229,6 +254,6 @@ class ClaimedRanges:
 
     def _remove_idle_ranges(self) -> None:
         for key, claimed in list(self.ranges.items()):
-            is_used = self._prune_writers(claimed) or claimed.trial_queue or claimed.has_queue
+            is_used = self._prune_writers(claimed) or claimed.trial_queue or claimed in self.queued
             if not is_used and self._clock.tick - claimed.progress_tick > STALL_TICKS:
                 del self.ranges[key]

@@ -153,4 +153,4 @@ class Scheduler(BatchPolicy):
         )
 
     def _get_capacity(self) -> int:
-        return self._roster.alliance.settings.max_active_transactions - len(self._coordinator.collecting)
+        return self._roster.alliance.settings.max_active_transactions - self._coordinator.count_active()
