@@ -8,7 +8,15 @@ import msgspec
 import typer
 from typer import Argument, Option
 
-from dejima.cli.bench import GeneratedDirectory, JsonFile, OutputDirectory, Rate, RegionIndex, RegionReports
+from dejima.cli.bench import (
+    GeneratedDirectory,
+    HotZoneRate,
+    JsonFile,
+    OutputDirectory,
+    Rate,
+    RegionIndex,
+    RegionReports,
+)
 from dejima.verification.bench.parameters import DatabaseKind, GimletParameters, Load, read_parameters
 from dejima.verification.history.faults.kinds import FaultKind
 
@@ -24,6 +32,7 @@ def run_faults(
     seed: Annotated[int, Option(help="Seed of the faults and of the load.")] = 1,
     kind: Annotated[FaultKind | None, Option(help="Begin every round with a fault of this kind.")] = None,
     rate: Rate = 100,
+    hot_zone_rate: HotZoneRate = 0,
     template: Annotated[
         Path | None,
         Option(help="Use the benchmark and the parameters of this directory, written by --generate-only."),
@@ -45,6 +54,7 @@ def run_faults(
         seed=seed,
         is_audited=True,
         has_faults=True,
+        hot_zone_rate=hot_zone_rate,
     )
     publish_verdict(run_random_faults(parameters, load, faults, kind, directory, template), json_file)
 
