@@ -252,6 +252,30 @@ def test_batch_that_waits_for_a_ticket_of_its_successor_needs_no_vote_timeout():
     assert scenario.select_rows("d", "SELECT value FROM ride WHERE id = 99") == [(6,)]
 
 
+@pytest.mark.parametrize("group_names", [("ad", "ah", "hi", "ij"), ("adh", "hi", "ij")])
+def test_write_that_reaches_other_members_too_is_transferred_without_a_stall(group_names):
+    view = "SELECT id, zone, value FROM ride"
+    peers = {
+        name: (
+            RIDES + VEHICLES.format(1),
+            *(
+                Share(group, "entry", view, BOOK if name == "d" else None)
+                for group in group_names
+                if name in group
+            ),
+        )
+        for name in "adhij"
+    }
+    scenario = create_rule_scenario(Settings(coalescing=False), ("id", "zone", "value"), **peers)
+    scenario.cluster.network.conditions = Conditions(0.0025, 0.0025, is_ordered=True)
+    bookings = book_rides(scenario, range(0, 90, 3))
+
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+    assert scenario.get_counter("transferred_writes") == 30 - FIRST_QUEUED_RIDE
+    assert scenario.get_counter("aborted_attempts") == 0
+    check_assignments(scenario, bookings)
+
+
 def test_write_is_acknowledged_without_the_members_of_other_steps():
     scenario = create_scenario()
     scenario.hold_messages(Confirm, sender="f")

@@ -17,7 +17,13 @@ from dejima.cli.bench import (
     RegionIndex,
     RegionReports,
 )
-from dejima.verification.bench.parameters import DatabaseKind, GimletParameters, Load, read_parameters
+from dejima.verification.bench.parameters import (
+    DatabaseKind,
+    GimletParameters,
+    Load,
+    read_parameters,
+    validate_load,
+)
 from dejima.verification.history.faults.kinds import FaultKind
 
 MAX_DURATION_SECONDS = 1e7
@@ -56,6 +62,7 @@ def run_faults(
         has_faults=True,
         hot_zone_rate=hot_zone_rate,
     )
+    validate_load(parameters, load)
     publish_verdict(run_random_faults(parameters, load, faults, kind, directory, template), json_file)
 
 

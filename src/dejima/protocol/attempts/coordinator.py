@@ -206,8 +206,12 @@ class Coordinator:
         attempt.owner = owner
         self._attempts.withdraw_revisions(attempt.participation)
         for peer in self._list_informed_peers(attempt):
-            if peer not in (owner, self._roster.name):
-                self._outbox.send(peer, Finished(attempt.participation.header.number))
+            self._end_participation(attempt, peer)
+
+    def _end_participation(self, ticket: CoordinatorState, peer: str) -> None:
+        """A batch needs the locks that a ticket still holds at `peer`."""
+        if peer not in (ticket.owner, self._roster.name):
+            self._outbox.send(peer, Finished(ticket.participation.header.number))
 
     def resume_transferred(self, attempt: CoordinatorState, *, is_committed: bool) -> None:
         """The batch that had the ticket `attempt` is decided."""
@@ -239,7 +243,7 @@ class Coordinator:
             self._delivery.answer_query(sender, vote.number)
             return
         if attempt.owner and not (sender == attempt.owner and vote.vote_type is VoteType.ABORTED):
-            return
+            return self._end_participation(attempt, sender)
         for group in vote.checksums:
             if sender not in self._groups[group].members:
                 raise ProtocolViolationError(f"{sender} votes on group {group!r}, of which it is no member")
@@ -292,6 +296,8 @@ class Coordinator:
 
     def handle_query(self, sender: str, query: Query) -> None:
         self._delivery.answer_query(sender, query.number)
+        if (attempt := self.collecting.get(query.number)) is not None and attempt.owner:
+            self._end_participation(attempt, sender)
         consensus = self._consensus
         is_stalled = consensus.is_stalled and (self._roster.name, query.number) in consensus.instances
         if is_stalled or not self._fencing.is_registered:

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from dejima.engine.interface import Operations
 from dejima.protocol.attempts.participant_state import ParticipantState, Phase
-from dejima.protocol.messages import VoteType
+from dejima.protocol.messages import Batch, Header, VoteType
 from dejima.protocol.sequencer.locks import LockOwner
 
 Predecessors = tuple[ParticipantState, ...]
@@ -60,4 +60,14 @@ def _may_follow(participation: ParticipantState, other: ParticipantState) -> boo
         and not (execution.chunks or execution.configuration)
         and other.connection_id is None
         and participation.connection_id is None
+        and not _is_ticket_of(participation.header.batch, other.header)
+    )
+
+
+def _is_ticket_of(batch: Batch | None, header: Header) -> bool:
+    """Return whether the attempt of `header` ran a write of `batch`, so that its end is on the way."""
+    return (
+        batch is not None
+        and batch.is_transferred
+        and (header.number, (header.coordinator,)) in batch.tickets.values()
     )
