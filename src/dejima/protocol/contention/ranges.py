@@ -137,9 +137,9 @@ class ClaimedRanges:
 
         Between an aborted batch and its retry no claim blocks a write, but the retry would have to replay it.
         """
-        for claimed in (
-            self.queued if participation.transferable_delta and not participation.held_locks else ()
-        ):
+        if participation.transferable_delta is None or participation.held_locks:
+            return False
+        for claimed in self.queued:
             span = claimed.head_span
             if span and claimed.key in locks and have_conflict(locks, {span: READ, HAS_SPANS: 0}):
                 return self._transfer_write(claimed, participation, _is_claim(claimed, locks))
@@ -197,12 +197,11 @@ class ClaimedRanges:
             return True
         if claimed.job_count or not writers:
             return not claimed.job_count
+        if claimed in self.queued and sum(not each.is_decided for each in writers) > _MAX_UNDECIDED_COUNT:
+            return False
         return (
             self._roster.alliance.settings.pipelining
             and len(writers) < _MAX_WRITER_COUNT
-            and not (
-                claimed in self.queued and sum(not each.is_decided for each in writers) > _MAX_UNDECIDED_COUNT
-            )
             and all(each.execution and each.execution.vote_type is VoteType.YES for each in writers)
         )
 
