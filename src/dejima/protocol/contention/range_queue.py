@@ -161,7 +161,7 @@ class RangeQueue(BatchPolicy):
             message = f"the write could not start within max_queue_delay_ms={limit_ms}"
             refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, scheduler.roster.name)
             scheduler.refuse_write(self.waiting.popleft(), refusal)
-        if clock.tick - self._report_tick > STALL_TICKS + clock.slack_ticks:
+        if clock.tick - self._report_tick >= STALL_TICKS + clock.slack_ticks:
             self._report_tick = clock.tick
             for write in chain(self.waiting, *(writes.values() for writes in self.batches.values())):
                 coordinator, number = write.ticket.attempt_id

@@ -31,7 +31,8 @@ _MAX_WRITER_COUNT = MAX_PREDECESSOR_COUNT * 3 // 4
 _MAX_UNDECIDED_COUNT = 4
 """Of a range with a queue. Each attempt in the chain delays the next batch by a round of the witnesses."""
 _MAX_TRIAL_QUEUE_LENGTH = 96
-STALL_TICKS = 5
+_IDLE_TICKS = 5
+STALL_TICKS = 3
 """A range whose writers do not change for this long may be in a deadlock, which only lock waits resolve."""
 
 
@@ -193,9 +194,8 @@ class ClaimedRanges:
     def may_start_trial(self, claimed: ClaimedRange) -> bool:
         """Return whether a new claim can follow all writers of `claimed`, or must wait for their locks."""
         writers = self._prune_writers(claimed)
-        if self._clock.tick - claimed.progress_tick > STALL_TICKS + self._clock.slack_ticks:
-            return True
-        if claimed.job_count or not writers:
+        idle_ticks = self._clock.tick - claimed.progress_tick - self._clock.slack_ticks
+        if claimed.job_count or not writers or idle_ticks >= STALL_TICKS:
             return not claimed.job_count
         if claimed in self.queued and sum(not each.is_decided for each in writers) > _MAX_UNDECIDED_COUNT:
             return False
@@ -217,9 +217,15 @@ class ClaimedRanges:
         claimed.running = None
         if not queue:
             del self.active[claimed]
-        elif self.may_start_trial(claimed):
-            claimed.running = min(queue, key=lambda each: (not each.cascade.transferred_changes, each.rank))
-            self._runner.resume_evaluation(claimed.running)
+            return
+        first = min(queue, key=lambda each: (not each.cascade.transferred_changes, each.rank))
+        # Waiting here for a younger writer would escape wound-wait.
+        if self.may_start_trial(claimed) or (
+            not claimed.job_count
+            and any(first.rank < each.rank and not each.is_decided for each in claimed.writers)
+        ):
+            claimed.running = first
+            self._runner.resume_evaluation(first)
 
     def _transfer_write(self, claimed: ClaimedRange, participation: ParticipantState, is_claim: bool) -> bool:
         """Return whether `participation` has entered the queue, or has failed so that its writes can."""
@@ -254,5 +260,5 @@ class ClaimedRanges:
     def _remove_idle_ranges(self) -> None:
         for key, claimed in list(self.ranges.items()):
             is_used = self._prune_writers(claimed) or claimed.trial_queue or claimed in self.queued
-            if not is_used and self._clock.tick - claimed.progress_tick > STALL_TICKS:
+            if not is_used and self._clock.tick - claimed.progress_tick > _IDLE_TICKS:
                 del self.ranges[key]
