@@ -7,7 +7,7 @@ from dejima.config.model import Settings, Share
 from dejima.engine.chunks.encoding import unpack_changes
 from dejima.engine.jobs import RunTrials
 from dejima.model.transactions import Status
-from dejima.protocol.messages import ChunkReply, Delta, DeltaOffer, Proceed
+from dejima.protocol.messages import ChunkReply, Delta, DeltaOffer, Proceed, Vote
 from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 SECRET = 424242
@@ -320,3 +320,19 @@ def test_released_changes_need_no_second_trial():
     assert len(scenario.list_messages(Proceed, receiver="b")) >= 1
     assert len(trial_jobs) == 1
     assert scenario.select_rows("c", "SELECT secret FROM item") == [(SECRET,)]
+
+
+def test_successor_follows_a_released_attempt_and_is_released_before_its_decision():
+    scenario = create_scenario("", share_columns("out", "secret", condition="is_public = 1"))
+    held = scenario.hold_messages(Vote, sender="c")
+    transactions = []
+    for count in (1, 2):
+        transactions.append(
+            scenario.submit_transaction("a", SqlAction("UPDATE item SET secret = secret + 1"))
+        )
+        scenario.wait_until(lambda count=count: len(scenario.list_messages(Delta, receiver="c")) == count)
+    assert all(transaction.open_request_count for transaction in transactions)
+    scenario.release_messages(held)
+    assert [scenario.wait_for_status(each) for each in transactions] == [Status.COMMITTED] * 2
+    assert len({delta.header.number for delta in scenario.list_messages(Delta, receiver="c")}) == 2
+    assert scenario.select_rows("c", "SELECT secret FROM item") == [(2,)]

@@ -412,7 +412,7 @@ class Coordinator:
         ):
             return
         elif attempt.non_yes_votes:
-            if VoteType.BLOCKED not in attempt.non_yes_votes.values() and not attempt.list_open_conditions():
+            if attempt.may_resolve_dissent():
                 self._resolve_dissent(attempt)
         elif attempt.has_conditions and (revisions := attempt.list_open_conditions()):
             self._watch_revisions(attempt, revisions)

@@ -176,6 +176,16 @@ class CoordinatorState:
         )
         return [] if is_committed else revisions
 
+    def may_resolve_dissent(self) -> bool:
+        """Return whether the votes justify a reaction. Only a `Proceed` may precede open conditions."""
+        vote_types = set(self.non_yes_votes.values())
+        if VoteType.BLOCKED in vote_types:
+            return False
+        return not self.list_open_conditions() or (
+            vote_types == {VoteType.WAITING}
+            and not any(vote.refusals or vote.hints for vote in self.votes.values())
+        )
+
     def is_blocked(self) -> bool:
         """Return whether the attempt may be in a deadlock. Any other is about to finish."""
         if VoteType.BLOCKED in self.non_yes_votes.values():

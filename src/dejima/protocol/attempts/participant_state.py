@@ -258,6 +258,8 @@ class ParticipantState(LockOwner):
             return VoteType.BLOCKED
         vote_type = self.execution.vote_type
         if self.predecessors and self.is_speculative():
+            if vote_type is VoteType.WAITING and not self.execution.refusals:
+                return vote_type  # A `Proceed` need not wait for the decisions of the predecessors.
             is_conditional = vote_type is VoteType.YES and all(other.revision for other in self.predecessors)
             return vote_type if is_conditional else VoteType.BLOCKED
         return vote_type
