@@ -7,7 +7,7 @@ from typing import Any
 
 from dejima.engine.copies.scans import ScanRunner
 from dejima.engine.jobs import LockEstimator
-from dejima.protocol import messages, recovery_messages
+from dejima.protocol import messages, recovery_messages, reservation_messages
 from dejima.protocol.attempts.amendments import RoundGrants
 from dejima.protocol.attempts.chunk_trials import ChunkTrials
 from dejima.protocol.attempts.coordinator import Coordinator
@@ -64,6 +64,8 @@ from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.status import create_status
 from dejima.protocol.transactions.clients import ClientRequests
 from dejima.protocol.transactions.digest_store import KeyDigestStore
+from dejima.protocol.transactions.reservation_host import ReservationHost
+from dejima.protocol.transactions.reservations import Reservations
 from dejima.protocol.transactions.results import ResultLookup
 from dejima.protocol.transactions.retries import RetryTable
 from dejima.protocol.transactions.sessions import Sessions
@@ -250,7 +252,11 @@ class PeerAssembly:
             digester,
             self._consensus,
         )
-        self._sessions = Sessions(roster, clock, outbox, jobs, history, locks, runner, order, clients)
+        self._reservations = Reservations(roster, clock, outbox, random, detector, locks, attempts)
+        self._reservation_host = ReservationHost(clock, outbox, detector)
+        self._sessions = Sessions(
+            roster, clock, outbox, jobs, history, locks, runner, order, clients, self._reservations
+        )
         self._turns = TurnHost(roster, clock, outbox, detector, order)
 
         def create_queue(host: str) -> TurnQueue:
@@ -345,6 +351,10 @@ class PeerAssembly:
             messages.TurnRequest: self._turns.handle_request,
             messages.TurnEnd: self._turns.handle_end,
             messages.TurnGrant: self._router.handle_grant,
+            reservation_messages.ReservationRequest: self._reservation_host.handle_request,
+            reservation_messages.ReservationEnd: self._reservation_host.handle_end,
+            reservation_messages.ReservationGrant: self._reservations.handle_grant,
+            reservation_messages.ReservationNotice: self._reservations.handle_notice,
             messages.Delegate: self._router.handle_delegate,
             messages.DelegateReply: self._router.handle_reply,
             **self.reconfiguration.create_handlers(),

@@ -18,6 +18,7 @@ from dejima.model.transactions import Refusal
 from dejima.protocol.consensus.witness_messages import WitnessMessage
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.recovery_messages import RecoveryMessage
+from dejima.protocol.reservation_messages import ReservationMessage
 
 Hint = tuple[str, str, int]
 """A peer, and its digests of a shape to withhold and of the count of changed cells that ends the wait."""
@@ -525,5 +526,6 @@ Message = (
     | VerifyRequest
     | VerifyReply
     | RecoveryMessage
+    | ReservationMessage
     | WitnessMessage
 )

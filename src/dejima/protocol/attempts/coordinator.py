@@ -163,6 +163,7 @@ class Coordinator:
         for transaction in transactions:
             transaction.attempt_id, transaction.transferred_result = participation.attempt_id, None
             if transaction.session is not None and (captured := transaction.captured) is not None:
+                header.may_follow_younger &= not transaction.has_inherited_age
                 self._locks.transfer(transaction.session, participation)
                 participation.connection_id = captured.connection_id
                 participation.needs_prepare = captured.needs_prepare or captured.has_unmanaged_reads
@@ -566,6 +567,9 @@ class Coordinator:
             if host := self._hot_keys.select_host(participation.held_locks, groups):
                 for peer in votes:
                     self._outbox.send(peer, QueueHost(header.number, host))
+        for transaction in participation.transactions.values():
+            if transaction.on_proposal is not None:
+                transaction.on_proposal(header.number, votes)
         attempt.policy.handle_proposal(attempt)
 
     def _handle_decided(self, attempt_id: AttemptId, record: CommitRecord | None) -> None:

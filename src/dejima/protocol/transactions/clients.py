@@ -58,14 +58,20 @@ class ClientRequests:
 
     def _report_unreadable_key(self, transaction: Transaction) -> None:
         """The database may hold a commit of the key, so a refusal could be false."""
-        if transaction.session is not None:
-            self._locks.release(transaction.session)
+        self._release_session(transaction)
         message = (
             f"the database of peer {self._roster.name} does not answer, so this request did not run; "
             "it cannot tell whether an earlier one with this key did"
         )
         refusal = Refusal(Status.PENDING, "key_history_unknown", message, self._roster.name)
         self._outbox.reply(transaction.waiters[0][1], Outcome(Status.PENDING, error=refusal))
+
+    def _release_session(self, transaction: Transaction) -> None:
+        """End the session of a transaction that will not run."""
+        if transaction.session is not None:
+            self._locks.release(transaction.session)
+        if transaction.on_end is not None:
+            transaction.on_end(None)
 
     def _admit_transaction(
         self, transaction: Transaction, refusal: Refusal | None, earlier: Transaction | StoredResult | None
@@ -82,8 +88,7 @@ class ClientRequests:
 
     def _repeat_transaction(self, earlier: Transaction | StoredResult, transaction: Transaction) -> None:
         reply = transaction.waiters[0][1]
-        if transaction.session is not None:
-            self._locks.release(transaction.session)
+        self._release_session(transaction)
         fingerprint = earlier.fingerprint
         if not transaction.fingerprint.startswith(fingerprint) and transaction.key_digest != fingerprint:
             message = f"idempotency key {transaction.key!r} was already used with other statements"

@@ -1,13 +1,14 @@
 """Interactive transactions. Each takes locks statement by statement, and commits as an ordinary step."""
 
 from dataclasses import dataclass
+from functools import partial
 from itertools import count
 from typing import NamedTuple
 
 from dejima.engine.interface import Operations, Step, Trial, TrialRequest
 from dejima.engine.jobs import RunTrials
 from dejima.engine.refusals import build_row_limit_error
-from dejima.model.changes import LockSet
+from dejima.model.changes import LockSet, merge_locks
 from dejima.model.transactions import Outcome, Refusal, Statement, Status
 from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
 from dejima.protocol.interface import Captured, ReplyCallback
@@ -19,8 +20,10 @@ from dejima.protocol.sequencer.history import CommitHistory
 from dejima.protocol.sequencer.locks import PEER_LOCK, LockOwner, LockTable, Rank
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.clients import ClientRequests
+from dejima.protocol.transactions.conflict_ages import ConflictAges, LostAge
+from dejima.protocol.transactions.reservations import Reservation, Reservations
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.protocol.trial_runner import Evaluation, TrialRunner
+from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
 
 _MAX_BLOCKING_TICKS = 10
 """A session that keeps an attempt waiting this long loses the conflict, whatever its age."""
@@ -43,11 +46,13 @@ class _Request(NamedTuple):
 class Session(LockOwner):
     __slots__ = (
         "blocking_ticks",
+        "inherited_age",
         "is_aborted",
         "on_abort",
         "operation_counts",
         "operations",
         "request",
+        "reservation",
         "statements",
         "uses_trials",
     )
@@ -58,6 +63,9 @@ class Session(LockOwner):
         self.request: _Request | None = None
         self.blocking_ticks = 0
         self.is_aborted = False
+        self.inherited_age: LostAge | None = None
+        self.reservation: Reservation | None = None
+        """It requests at most one, so no session waits for a reservation while it holds another."""
         self.uses_trials = False
         self.statements: list[Statement] = []
         """Those that ran as trials."""
@@ -79,8 +87,10 @@ class Sessions:
     _runner: TrialRunner
     _order: TimestampOrder
     _clients: ClientRequests
+    _reservations: Reservations
 
     def __post_init__(self) -> None:
+        self._ages = ConflictAges(self._clock)
         self.open_sessions: dict[int, Session] = {}
         self._session_ids = count(1)
         self._conflict = Outcome(Status.OVERLOADED, error=create_conflict_refusal(self._roster.name))
@@ -147,13 +157,36 @@ class Sessions:
         transaction.session, transaction.session_locks = session, session.held_locks
         if captured.connection_id is not None or len(captured.operations) > self._roster.max_inline_rows:
             transaction.may_queue, transaction.max_step_count = False, 1
+        transaction.has_inherited_age = session.inherited_age is not None
+        transaction.on_end = partial(self._handle_end, session, session.held_locks)
+        if session.reservation is not None:
+            transaction.on_proposal = partial(self._reservations.handle_proposal, session.reservation)
+            transaction.may_queue, transaction.max_step_count = False, 1
+        elif transaction.has_inherited_age:
+            transaction.max_step_count = 1
         timeout_seconds = _COMMIT_TIMEOUT_SECONDS + TICK_SECONDS * get_size_allowance(
             len(captured.operations)
         )
         self._clients.submit_transaction(transaction, timeout_seconds, reply, refusal)
 
+    def _handle_end(self, session: Session, locks: LockSet, outcome: Outcome | None) -> None:
+        self._end_reservation(session)
+        is_conflict = outcome is not None and outcome.error == self._conflict.error
+        self._end_age(session, locks if is_conflict else {})
+        if is_conflict:
+            self._reservations.record_conflict(locks)
+
+    def _end_age(self, session: Session, lost_locks: LockSet) -> None:
+        """Use up the age that `session` has inherited, and pass its priority on to `lost_locks`."""
+        if session.inherited_age is not None:
+            session.inherited_age.expiry_time = 0.0
+        if lost_locks:
+            self._ages.record_conflict(session.rank[0], lost_locks)
+
     def close_session(self, session_id: int) -> None:
         if (session := self.open_sessions.pop(session_id, None)) is not None:
+            if session.inherited_age is not None:
+                session.inherited_age.is_taken = False  # It has only read the row, or rolled back.
             self._end_session(session)
 
     def handle_wake(self, session: Session) -> None:
@@ -165,8 +198,10 @@ class Sessions:
                 self._outbox.reply(reply, Outcome(Status.PENDING))
 
     def handle_wound(self, session: Session) -> None:
-        """Abort a session that waits for a lock while an older transaction waits for it."""
-        if session.blockers and any(waiter.rank < session.rank for waiter in session.waiters):
+        """End a wait of `session` that may be part of a deadlock."""
+        if session.waiters and _awaits_reservation(session):
+            self._skip_reservation(session)  # Its holder may be among the waiters.
+        elif session.blockers and any(waiter.rank < session.rank for waiter in session.waiters):
             self._abort_session(session)
 
     def _create_request(
@@ -181,7 +216,10 @@ class Sessions:
         assert request is not None and request.locks is not None
         if session.is_aborted:
             self._finish_request(session, self._conflict)
-        elif not self._acquire_locks(session, request.locks):
+        elif not (
+            self._prepare_locks(session, request.locks, may_wait=request.snapshot_position is None)
+            and self._acquire_locks(session, request.locks)
+        ):
             self._check_lock_wait(session)
         elif request.snapshot_position is not None and self._history.is_stale(
             request.locks, request.snapshot_position, {}
@@ -191,6 +229,28 @@ class Sessions:
             session.request = None
             return True
         return False
+
+    def _prepare_locks(self, session: Session, locks: LockSet, *, may_wait: bool) -> bool:
+        """Return whether `session` may request `locks` now. If not, it is woken when it has its reservation.
+
+        `may_wait` is False for a statement whose snapshot would be stale after that wait.
+        """
+        if session.awaited_locks is None:
+            if session.inherited_age is None and (age := self._ages.take_age(session.rank[0], locks)):
+                session.inherited_age, session.rank = age, (age.priority, *session.rank[1:])
+            has_time = session.request is not None and session.request.lock_deadline > self._clock.now
+            if may_wait and has_time and session.reservation is None and not session.waiters:
+                session.reservation = self._reservations.request_reservation(session, locks)
+        return not _awaits_reservation(session)
+
+    def _skip_reservation(self, session: Session) -> None:
+        """Make `session` request its locks without the reservation that it waits for."""
+        self._end_reservation(session)
+        self._locks.woken.append(session)
+
+    def _end_reservation(self, session: Session) -> None:
+        if session.reservation is not None:
+            self._reservations.end_reservation(session.reservation)
 
     def _acquire_locks(self, session: Session, locks: LockSet) -> bool:
         """A request for `PEER_LOCK` has no other key."""
@@ -204,7 +264,10 @@ class Sessions:
             trial: Trial = yield TrialRequest(
                 [step], session.operations, self._locks.written_keys, session.rank[2], session.held_locks
             )
-            if (wait := runner.lock_trial(session, trial, runner.is_stale(session, trial))) is None:
+            wait: Wait | None = Wait.RESUME
+            if self._prepare_locks(session, trial.locks, may_wait=True):
+                wait = runner.lock_trial(session, trial, runner.is_stale(session, trial))
+            if wait is None:
                 break
             self._check_lock_wait(session)
             yield wait
@@ -221,10 +284,12 @@ class Sessions:
 
     def _check_lock_wait(self, session: Session) -> None:
         request = session.request
-        if request is None or not session.blockers:
+        if request is None or not (session.blockers or _awaits_reservation(session)):
             return
         if request.lock_deadline > self._clock.now:
             self.handle_wound(session)
+        elif _awaits_reservation(session):
+            self._skip_reservation(session)  # The rows may well be free.
         elif request.has_own_timeout:
             message = "another transaction holds a lock that the statement needs"
             refusal = Refusal(Status.OVERLOADED, "lock_not_available", message, self._roster.name)
@@ -237,6 +302,9 @@ class Sessions:
         self._runner.cancel_evaluation(session)
         if session.awaited_locks is not None:
             self._locks.cancel_wait(session)
+        if _awaits_reservation(session):
+            self._end_reservation(session)
+            session.reservation = None
         self._finish_request(session, Outcome(refusal.status, error=refusal))
 
     def _handle_tick(self) -> None:
@@ -244,6 +312,7 @@ class Sessions:
             session.blocking_ticks = session.blocking_ticks + 1 if _blocks_attempt(session, set()) else 0
             runs_ddl = self._locks.is_exclusive(session)
             if session.blocking_ticks > (_MAX_DDL_BLOCKING_TICKS if runs_ddl else _MAX_BLOCKING_TICKS):
+                self._reservations.record_conflict(session.held_locks)
                 self._abort_session(session)
             self._check_lock_wait(session)
 
@@ -253,12 +322,16 @@ class Sessions:
             session.request = None
 
     def _abort_session(self, session: Session) -> None:
+        locks = session.held_locks.copy()
+        merge_locks(locks, session.awaited_locks or {})
+        self._end_age(session, locks)
         if session.request is None and session.on_abort is not None:
             self._outbox.reply(session.on_abort, self._conflict)
         self._end_session(session)
 
     def _end_session(self, session: Session) -> None:
         session.is_aborted = True
+        self._end_reservation(session)
         self._runner.cancel_evaluation(session)
         self._locks.release(session)
         self._finish_request(session, self._conflict)
@@ -269,6 +342,10 @@ class Sessions:
         if session.uses_trials:
             session.uses_trials = False
             self._jobs.submit_job(RunTrials([]), lambda _: None)
+
+
+def _awaits_reservation(session: Session) -> bool:
+    return session.reservation is not None and session.reservation.is_waiting
 
 
 def _needs_ticks(session: Session) -> object:

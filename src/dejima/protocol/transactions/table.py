@@ -260,6 +260,8 @@ class TransactionTable:
             del self.by_key[transaction.key]
         if transaction.ticket is not None:
             self.drop_ticket(transaction)
+        if transaction.on_end is not None:
+            transaction.on_end(outcome)
         for _, callback in transaction.waiters:
             self._outbox.reply(callback, outcome)
 

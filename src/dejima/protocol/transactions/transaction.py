@@ -1,6 +1,7 @@
 """One write at its origin."""
 
 import re
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
 
@@ -47,6 +48,12 @@ class Transaction:
     session: LockOwner | None = None
     """Holds `session_locks` whenever no attempt does."""
     session_locks: LockSet | None = None
+    has_inherited_age: bool = False
+    """It repeats one that got 40001, and so follows no younger attempt, whose abort would fail it again."""
+    on_proposal: Callable[[int, Iterable[str]], None] | None = None
+    """Receives the number and the participants of each attempt that proposes to commit it."""
+    on_end: Callable[[Outcome | None], None] | None = None
+    """Receives its outcome, or None if it does not run because of its idempotency key."""
 
     # Retries.
     abort_count: int = 0
