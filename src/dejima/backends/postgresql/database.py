@@ -36,7 +36,7 @@ from dejima.config.peer import NO_MIRROR
 from dejima.engine import waiting
 from dejima.engine.claims import runner as claims
 from dejima.engine.engine import Engine
-from dejima.engine.interface import Commit, OpenCommit, Refused, Step, Trial, TrialRequest
+from dejima.engine.interface import Commit, OpenCommit, Refused, Step, StepResult, Trial, TrialRequest
 from dejima.engine.jobs import UNREADABLE_RESULT
 from dejima.engine.refusals import UNIQUE_VIOLATION, StepError
 from dejima.engine.shares import get_sql_name
@@ -52,6 +52,7 @@ from dejima.sql.templates import LONG_SQL_LENGTH
 
 _MAX_PLANNING_SECONDS = 0.01
 _GUARD_LOCK_TIMEOUT_MS = 1000
+_BLOCKED_CODES = ("database_busy", "database_contended")
 _OWN_TABLES_CALL = build_call(f"SELECT FROM {COMMITS_TABLE}, {RESULTS_TABLE} LIMIT 0")
 
 
@@ -183,12 +184,17 @@ class PostgresqlDatabase(Engine):
         self.store.is_recovering = False
         try:
             self.backend.check_writability()
-            tried_details: set[str] = set()
-            is_partial = any(step.is_partial for request in requests for step in request.steps)
+            is_partial, statements = False, list[Statement]()
+            for request in requests:
+                for step in request.steps:
+                    is_partial |= step.is_partial
+                    statements += step.statements
             run_batch = partial(self._executor.claims.run_batch, requests, self._run_complete_trials)
-            statements = (each for request in requests for step in request.steps for each in step.statements)
-            trials = self._drawn_keys.run_trials(() if is_partial else statements, run_batch)
-            while not is_partial and self._skip_duplicate_keys(trials, tried_details):
+            if is_partial:
+                return run_batch()
+            trials = self._drawn_keys.run_trials(statements, run_batch) if statements else run_batch()
+            tried_details: set[str] = set()
+            while self._skip_duplicate_keys(trials, tried_details):
                 trials = run_batch()
         except StepError as error:
             if isinstance(error, LockedTableError) and len(requests) > 1:  # Refuse only those that draw keys.
@@ -205,37 +211,32 @@ class PostgresqlDatabase(Engine):
 
     def _skip_duplicate_keys(self, trials: Sequence[Trial], tried_details: set[str]) -> bool:
         """Return whether `trials` must run again, because a sequence may have generated a stored key."""
-        results = [
-            self.store.sequences.skip_duplicate_key(
-                step.refusal.detail, tried_details, self.pool.use_connection
-            )
-            for trial in trials
-            for step in trial.steps
-            if isinstance(step, Refused) and step.refusal.code == UNIQUE_VIOLATION[0]
-        ]
-        return any(results)
+        has_skipped, skip_key = False, self.store.sequences.skip_duplicate_key
+        for step in _list_refused_steps(trials, UNIQUE_VIOLATION[:1]):
+            has_skipped |= skip_key(step.refusal.detail, tried_details, self.pool.use_connection)
+        return has_skipped
 
     def _run_complete_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         start_time = monotonic()
         trials = self._run_requests(requests)
         self._complete_trials(requests, trials, start_time)
-        self.unblock_trials(trials)
-        self._classify_locks(trials)
+        if steps := _list_refused_steps(trials, _BLOCKED_CODES):
+            self.session_host.abort_waiting_writers()
+            if self._lock_classifier.are_locks_own():  # The protocol then waits longer.
+                for step in steps:
+                    step.refusal = structs.replace(step.refusal, code="database_contended")
         return trials
 
     def unblock_trials(self, trials: Sequence[Trial]) -> None:
         """If a server lock made one of `trials` fail, abort the sessions that may hold it."""
-        if _list_blocked_steps(trials):
+        if _list_refused_steps(trials, _BLOCKED_CODES):
             self.session_host.abort_waiting_writers()
 
-    def _classify_locks(self, trials: Sequence[Trial]) -> None:
-        """Give the steps that the peer's own work blocks the code for which the protocol waits longer."""
-        if (steps := _list_blocked_steps(trials)) and self._lock_classifier.are_locks_own():
-            for step in steps:
-                step.refusal = structs.replace(step.refusal, code="database_contended")
-
     def _run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
-        others = iter(self.requests.run_requests([each for each in requests if each.connection_id is None]))
+        pooled_requests = [each for each in requests if each.connection_id is None]
+        if len(pooled_requests) == len(requests):
+            return self.requests.run_requests(requests)
+        others = iter(self.requests.run_requests(pooled_requests))
         return [
             next(others) if each.connection_id is None else self._run_at_session_host(each)
             for each in requests
@@ -262,14 +263,14 @@ class PostgresqlDatabase(Engine):
         self, requests: Sequence[TrialRequest], trials: Sequence[Trial], start_time: float
     ) -> None:
         """Add the operations on sequences, and raise `StepError` if the trials ran on a changed schema."""
-        pairs = [
-            pair
-            for request, trial in zip(requests, trials, strict=True)
-            for pair in zip(request.steps, trial.steps, strict=True)
-        ]
+        pairs: list[tuple[Step, StepResult]] = []
+        for request, trial in zip(requests, trials, strict=True):
+            pairs += zip(request.steps, trial.steps, strict=True)
         try:
-            if any(step.replay and not step.incoming for step, _ in pairs):
-                self.pool.run_sentinel(start_time)  # Such a step may have run no statement.
+            for step, _ in pairs:
+                if step.replay and not step.incoming:
+                    self.pool.run_sentinel(start_time)  # Such a step may have run no statement.
+                    break
             self.requests.check_schema_if_noticed()
             self.store.sequences.complete_results(
                 pairs, self.pool.use_connection, self._alliance.settings.max_changed_rows
@@ -427,9 +428,13 @@ def attach_database(attachment: Attachment) -> PostgresqlDatabase:
     return database
 
 
-def _list_blocked_steps(trials: Sequence[Trial]) -> list[Refused]:
-    steps = (step for trial in trials for step in trial.steps if isinstance(step, Refused))
-    return [step for step in steps if step.refusal.code in ("database_busy", "database_contended")]
+def _list_refused_steps(trials: Sequence[Trial], codes: Collection[str]) -> list[Refused]:
+    steps = []
+    for trial in trials:
+        for step in trial.steps:
+            if isinstance(step, Refused) and step.refusal.code in codes:
+                steps.append(step)
+    return steps
 
 
 def open_postgresql_database(
