@@ -41,6 +41,8 @@ class Wait(Enum):
     """Until another event has caused a poll."""
     TICK = auto()
 
+    __hash__ = object.__hash__
+
 
 _Result = TypeVar("_Result")
 Evaluation = Generator[TrialRequest | CaptureStep | RunLargeStep | Wait, Any, _Result]
