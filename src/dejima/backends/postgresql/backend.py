@@ -34,8 +34,9 @@ from dejima.backends.postgresql.statements import (
 from dejima.backends.postgresql.trials.capture import Spill, build_schema_error
 from dejima.backends.postgresql.trials.deferred import DeferredConstraints
 from dejima.backends.postgresql.trials.pool import RunnerPool
-from dejima.backends.postgresql.trials.runner import TrialRunner, TrialState
+from dejima.backends.postgresql.trials.runner import TrialRunner
 from dejima.backends.postgresql.trials.set_statements import build_set_query
+from dejima.backends.postgresql.trials.state import TrialState
 from dejima.backends.postgresql.values import check_shared_type, describe_parameter
 from dejima.engine import waiting
 from dejima.engine.backend import Operation, PlannedCall, ViewWrite

@@ -26,7 +26,7 @@ from dejima.backends.postgresql.sessions.views import SharedTables
 from dejima.backends.postgresql.statements import Query
 from dejima.backends.postgresql.trials.audit import Auditor
 from dejima.backends.postgresql.trials.origin import SET_ORIGIN_SQL
-from dejima.backends.postgresql.trials.runner import QueryResult, TrialState
+from dejima.backends.postgresql.trials.state import QueryResult, TrialState
 from dejima.backends.postgresql.values import encode_parameters, get_decoder
 from dejima.engine import waiting
 from dejima.engine.backend import Operation

@@ -1,9 +1,10 @@
 """Runs many steps in one server transaction, so that their statements share round trips.
 
 Each step runs the engine's ordinary code in a greenlet, which suspends at every statement. A round sends the
-next statement of every step. Afterwards the lock sets show whether the interleaving mattered: a result is
-valid if the step conflicts with no step of another trial, and ended before each conflicting later step of its
-own trial began. journal/postgresql-interleaving.md has the alternatives and the measurements.
+next statement of every step, with those that the step's plan has announced. Afterwards the lock sets show
+whether the interleaving mattered: a result is valid if the step conflicts with no step of another trial, and
+ended before each conflicting later step of its own trial began. journal/postgresql-interleaving.md has the
+alternatives and the measurements.
 """
 
 import math
@@ -17,7 +18,8 @@ from dejima.backends.postgresql.connection import Call, RowCollector
 from dejima.backends.postgresql.errors import ServerError
 from dejima.backends.postgresql.statements import Query
 from dejima.backends.postgresql.trials.greenlet_pool import acquire_greenlet
-from dejima.backends.postgresql.trials.runner import QueryResult, SentCall, TrialRunner, TrialState
+from dejima.backends.postgresql.trials.runner import TrialRunner
+from dejima.backends.postgresql.trials.state import QueryResult, SentCall, TrialState
 from dejima.engine.backend import Operation, PlannedCall
 from dejima.engine.interface import Step, StepResult
 from dejima.engine.refusals import StepError, collect_result_rows

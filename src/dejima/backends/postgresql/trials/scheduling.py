@@ -10,7 +10,8 @@ from dejima.backends.postgresql.trials.interleaving import (
     StepTask,
     TaskSequence,
 )
-from dejima.backends.postgresql.trials.runner import TrialRunner, count_inputs
+from dejima.backends.postgresql.trials.runner import TrialRunner
+from dejima.backends.postgresql.trials.state import count_inputs
 from dejima.engine.claims import runner as claims
 from dejima.engine.interface import Step, StepResult, Trial, TrialRequest
 from dejima.engine.steps.execution import SqlExecutor
