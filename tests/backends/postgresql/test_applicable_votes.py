@@ -5,10 +5,10 @@ from contextlib import closing
 import psycopg
 import pytest
 
-from dejima.engine.interface import Step
+from dejima.engine.interface import Step, TrialRequest
 from dejima.model.spans import have_conflict
 from dejima.model.transactions import Statement
-from tests.support.members import Member, define_share
+from tests.support.members import Member, build_step, define_share
 
 SCHEMA = """CREATE TABLE cab (id int PRIMARY KEY, fare int, note text);
 INSERT INTO cab VALUES (1, 1, 'a'), (2, 500, 'b');
@@ -68,6 +68,14 @@ def test_write_is_refused_while_a_direct_change_is_uncommitted(member, connectio
         connection.execute(DIRECT_CHANGES["check"])
         assert member.run_steps(steps).steps[-1].refusal.code.startswith("database_")
     assert member.run_steps(steps).steps[-1].refusal is None
+
+
+def test_uncommitted_direct_change_stops_no_other_trial_of_the_job(member, connection, steps):
+    others = [TrialRequest([build_step(f"DELETE FROM permit WHERE id = {key}")]) for key in (1001, 1002)]
+    with connection.transaction(force_rollback=True):
+        connection.execute(DIRECT_CHANGES["check"])
+        trials = member.database.run_trials([others[0], TrialRequest(steps), others[1]])
+    assert [trial.steps[-1].refusal is None for trial in trials] == [True, False, True]
 
 
 def test_write_that_a_direct_change_permits_commits(member, connection, steps):

@@ -61,7 +61,7 @@ class RequestRunner:
         if not (tables := self._list_unwritten_tables(requests)):
             return self._run_as_sql(requests, {})
         monitor, check = self._pool.monitor, TableCheck(self._pool.get_lock_sql(tables))
-        written_tables = monitor.tables_with_new_checks | monitor.locked_tables
+        known_count = len(monitor.tables_with_new_checks)
         token = current_check.set(check)
         try:
             trials = self._run_trials(requests)
@@ -72,8 +72,8 @@ class RequestRunner:
             locked_tables = {name for name in tables if not self._pool.try_table_locks(frozenset([name]))}
         self.check_schema_if_noticed()
         monitor.locked_tables = monitor.locked_tables - tables | locked_tables
-        new_tables = (monitor.tables_with_new_checks | locked_tables) - written_tables
-        if check.was_queued is not check.has_succeeded or not new_tables.isdisjoint(tables):
+        has_failed = locked_tables or (check.was_queued and not check.has_succeeded)
+        if has_failed or len(monitor.tables_with_new_checks) > known_count:
             return self._run_trials(requests)
         return trials
 

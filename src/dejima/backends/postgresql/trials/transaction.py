@@ -51,7 +51,7 @@ class TrialTransaction:
         self.first_calls: list[Call] = []
         """They follow each BEGIN."""
         self.table_check: TableCheck | None = None
-        """It follows each BEGIN, until `confirm_check`."""
+        """It follows the next BEGIN, unless another transaction has tried it."""
         self._begin_call, self.rollback_call = map(connection.prepare_call, (_BEGIN, ROLLBACK))
         self._sent_savepoints: list[int] = []
         self._connection = connection
@@ -63,7 +63,9 @@ class TrialTransaction:
     def queue_begin(self) -> None:
         if not self.is_open:
             get_command, calls = self._connection.get_command, [self._begin_call]
-            if check := self.table_check:
+            if (check := self.table_check) and check.was_queued:  # It has failed, and would stop each trial.
+                self.table_check = None
+            elif check:
                 calls.append((get_command(check.lock_sql), None))
                 check.was_queued = True
             self._queue += (*calls, (get_command(self._monitor.sentinel_sql), None), *self.first_calls)
