@@ -7,7 +7,6 @@ into its own C stack, which a greenlet overwrites. Stopping a watcher or a timer
 """
 
 import asyncio
-import math
 import select
 from collections import deque
 from collections.abc import Callable
@@ -23,7 +22,6 @@ from dejima.engine.waiting import Result, Waiter, replace_waiter
 from dejima.runtime.sync_queue import KernelSyncQueue, ThreadSyncQueue, create_sync_queue
 
 TIME_SLICE_SECONDS = 0.01
-_TIMER_RESOLUTION_SECONDS = 0.001
 
 Call = Callable[[], None]
 
@@ -43,12 +41,6 @@ class Lane(Waiter):
         self._wait_count = 0
         self._slice_end_time = 0.0
         self._descriptor: int | None = None
-        """The socket that the call waits for."""
-        self._deadline = math.inf
-        """The end of that wait."""
-        self._timer: asyncio.TimerHandle | None = None
-        """It fires no later than `_deadline`. Consecutive waits share it, until the lane is idle."""
-        self._timer_deadline = math.inf
 
     def start_calls(self) -> None:
         """Run until the queue is empty or a call waits. The lane must be idle."""
@@ -58,7 +50,6 @@ class Lane(Waiter):
         """Abandon the running call at its current wait, once it no longer uses another thread."""
         self._wait_count += 1
         self.is_idle = False
-        self._set_timer(math.inf)
         if "_poller" in vars(self) and not self._poller.closed:
             self._loop.remove_reader(self._poller.fileno())
             self._poller.close()
@@ -70,34 +61,19 @@ class Lane(Waiter):
         return result
 
     def wait_for_socket(self, descriptor: int, timeout_seconds: float | None, needs_write: bool) -> bool:
+        loop, timer, self._descriptor = self._loop, None, descriptor
         events = select.EPOLLIN | select.EPOLLONESHOT | (select.EPOLLOUT if needs_write else 0)
         try:
             self._poller.modify(descriptor, events)
         except FileNotFoundError:
             self._poller.register(descriptor, events)
-        self._descriptor = descriptor
         if timeout_seconds is not None:
-            self._deadline = deadline = monotonic() + timeout_seconds
-            if deadline < self._timer_deadline:
-                self._set_timer(deadline)
-        self._suspended = getcurrent()
-        is_ready: bool = self._caller.switch()
-        self._descriptor, self._deadline = None, math.inf
+            timer = loop.call_later(timeout_seconds, loop.call_soon, self._resume, self._wait_count, False)
+        is_ready: bool = self._suspend()
+        self._descriptor = None
+        if timer is not None:
+            timer.cancel()
         return is_ready
-
-    def _set_timer(self, deadline: float) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
-        self._timer, self._timer_deadline = None, deadline
-        if deadline < math.inf:
-            delay_seconds = max(deadline - monotonic(), _TIMER_RESOLUTION_SECONDS)
-            self._timer = self._loop.call_later(delay_seconds, self._handle_timer)
-
-    def _handle_timer(self) -> None:
-        is_due = self._deadline <= self._timer_deadline
-        self._set_timer(math.inf if is_due else self._deadline)
-        if is_due:
-            self._loop.call_soon(self._resume, self._wait_count, False)
 
     def sleep(self, seconds: float) -> None:
         self._loop.call_later(seconds, self._loop.call_soon, self._resume, self._wait_count, None)
@@ -148,8 +124,6 @@ class Lane(Waiter):
             while self._calls:
                 self._calls.popleft()()
             self.is_idle = True
-            if self._timer is not None:
-                self._set_timer(math.inf)
             self._suspend()
 
     def _suspend(self) -> Any:
