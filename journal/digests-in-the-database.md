@@ -66,6 +66,20 @@ Full-size databases, with 8 parallel workers, in single runs on the busy machine
 
 That is three times the limit. The scanning process used under 1 s.
 
+A whole `production` alliance of 9 peers at `--scale 0.1` had 27 million view rows on one server, and 16 cores. `cluster up` took 57 s, of which about 40 were
+loading. `dejima verify` took 21 s, and `bench report` 32 s. Seven loads of 12 s at 300/s followed the start, while the peers' own comparisons ran:
+
+| Scans running, by samples of `pg_stat_activity` | Standard p99, ms | Hot p99, ms |
+|---|---|---|
+| In most seconds | 54, 55 | 55, 43 |
+| In a third of the seconds | 45, 617 | 59, 1,121 |
+| In at most one second | 36, 44, 46 | 37, 59, 56 |
+
+The medians of the first and the last row differ by a factor of 1.24 for standard writes. The outlier is one stall of 3.7 s in which no scan was seen, and which
+delayed the local writes of all members too. I suspect the shared disk. No run measured this at peak load or at full size.
+
+PostgreSQL assigns workers when a query starts, so a second scan would stay on one core to its end. An idle member therefore runs its scans in turn.
+
 ## What remains
 
 - A SQLite member still hashes each view in Python, on one core.

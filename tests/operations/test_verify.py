@@ -151,7 +151,7 @@ def test_member_runs_one_background_scan_at_a_time_and_then_pauses(monkeypatch):
         return replies[-1].state
 
     async def run_sessions():
-        Verifier(Mock(), database, peer, driver)
+        Verifier(Mock(database_url="postgresql://"), database, peer, driver)
         tables = [SummaryRequest("ab", 0, False, "item", ranges.KeyRanges())]
         assert await send_request(1, 1, is_background=True) is VerifyState.DONE
         assert await send_request(2, 1, is_background=True) is VerifyState.RUNNING

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
-from contextlib import closing, suppress
+from contextlib import AbstractAsyncContextManager, closing, nullcontext, suppress
 from time import monotonic
 
 from dejima.config.launch import PeerLaunch
@@ -37,8 +37,10 @@ class Responder:
         find_view: Callable[[str, SummaryRequest], str | None],
         schedule_poll: Callable[[], None],
         barrier_lock: asyncio.Lock,
+        parallel_scan_lock: AbstractAsyncContextManager[None],
     ) -> None:
-        """All responders of a peer share `barrier_lock`, because `barrier` holds one timestamp."""
+        """All responders of a peer share the locks. `barrier` holds one timestamp."""
+        self._parallel_scan_lock = parallel_scan_lock
         self._launch = launch
         self._database = database
         self._barrier = barrier
@@ -126,7 +128,8 @@ class Responder:
                 ScanPriority.HIGH if self._database.position == self._start_position else ScanPriority.NORMAL
             )
         start_time = monotonic()
-        summaries = iter(await scanner.summarize_views(list(filter(None, scans)), priority))
+        async with self._parallel_scan_lock if priority is ScanPriority.HIGH else nullcontext():
+            summaries = iter(await scanner.summarize_views(list(filter(None, scans)), priority))
         if request.is_background:
             self._background_time = 2 * monotonic() - start_time
         return [next(summaries) if scan else None for scan in scans]

@@ -1,7 +1,9 @@
 """Connects a peer's part in verifications to its state machine."""
 
 import asyncio
+from contextlib import nullcontext
 
+from dejima.backends.connect import get_dialect
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Group
 from dejima.engine.copies.comparison import TableReport
@@ -21,9 +23,13 @@ class Verifier:
         self._tasks: dict[Proposal, asyncio.Task[None]] = {}
         self._driver = driver
         self._barrier_lock = asyncio.Lock()
+        # A PostgreSQL query that starts while another has all workers stays on one core until it ends.
+        scan_lock = asyncio.Lock() if get_dialect(launch.database_url) == "postgres" else nullcontext()
         find_view = peer.reconfiguration.find_view
         self._responders = [
-            Responder(launch, database, barrier, find_view, driver.schedule_poll, self._barrier_lock)
+            Responder(
+                launch, database, barrier, find_view, driver.schedule_poll, self._barrier_lock, scan_lock
+            )
             for _ in range(MAX_SESSION_COUNT)
         ]
         self._verifications: dict[int, Verification] = {}
