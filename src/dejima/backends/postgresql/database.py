@@ -222,7 +222,7 @@ class PostgresqlDatabase(Engine):
         self._complete_trials(requests, trials, start_time)
         if steps := _list_refused_steps(trials, _BLOCKED_CODES):
             self.session_host.abort_waiting_writers()
-            if self._lock_classifier.are_locks_own():  # The protocol then waits longer.
+            if self._lock_classifier.are_locks_transient():  # The protocol then waits longer.
                 for step in steps:
                     step.refusal = structs.replace(step.refusal, code="database_contended")
         return trials

@@ -71,7 +71,7 @@ class LockClassifier:
         self._expiry_time = 0.0
         self._are_transient = False
 
-    def are_locks_own(self) -> bool:
+    def are_locks_transient(self) -> bool:
         """Return whether only the peer's own writes block a write, or VACUUM does, which then yields."""
         if time.monotonic() >= self._expiry_time:
             self._expiry_time = time.monotonic() + _CLASSIFICATION_SECONDS
