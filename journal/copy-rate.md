@@ -19,13 +19,17 @@ A PostgreSQL joiner and source, with rows of six columns. The machine was busy, 
 Those are 400,000 rows without other writes. The joiner's main process had 109 MB, and the source's 84. With 150,000 rows and the start of the
 joiner, a join took 13.5 s instead of 49, and the `INSERT` 10.2 s.
 
+**Under load the target of 20,000 rows/s is missed.** Beside 200 updates/s, with all four peers and their server on 8 cores, the whole command took
+39.8 s for 400,000 rows, against 26.4 s when idle. Nearly every chunk then has an updated row, and only pure insertions overlapped. Letting updates overlap
+too gave 32.3 s, or 12,400 rows/s including about 6 s before the first row. The updates had a p99 of 49 ms.
+
 A chunk starts small because nothing tells the width of the rows in advance, and shrinks to about 1 MiB. The receiver holds at most two.
 
 I expected more from overlapping the apply. The trial is the longest stage: it took 41 us per row in its worker, and the
 receiver's main process 18. Two trials at once would be the next step, and need an order for a key that two chunks contain.
 
-An overlapping trial is validated by locks like any other. But the lookup that finds a row already equal takes no lock, so only chunks of
-new, disjoint keys overlap. If a trigger makes consecutive chunks conflict, the first conflict ends the overlapping.
+An overlapping trial is validated by locks like any other. But the lookup that finds a row already equal takes no lock, so only chunks with
+disjoint keys and no deletion overlap. If a trigger makes consecutive chunks conflict, the first conflict ends the overlapping.
 
 The source used to keep its snapshot open until the last key was taken, which is 8 minutes for 10 million rows. The keys now wait in a temporary file.
 

@@ -51,7 +51,7 @@ class RowWriter:
     def __post_init__(self) -> None:
         self._is_trying = False
         self._unapplied: dict[LockOwner, set[TableKey] | None] = {}
-        """For each queued commit, the keys that it inserts into the view, or None if it does more."""
+        """For each queued commit, the keys that it changes in the view, or None if it deletes any."""
         self._may_overlap = True
         """No trial has conflicted with the commit before it."""
         self._row_count = CHUNK_ROW_COUNT
@@ -95,17 +95,17 @@ class RowWriter:
 
         Locks order the two as they do any writes, but the lookup of this member's own rows takes none.
         """
-        inserted_keys, *others = self._unapplied.values()
+        written_keys, *others = self._unapplied.values()
         if (
             others
-            or inserted_keys is None
+            or written_keys is None
             or has_peer_lock
             or not self._may_overlap
             or self.key_updates.old_keys
         ):
             return False
         rows = self.rows[: self._row_count]
-        return len(rows) >= CHUNK_ROW_COUNT and all(row[2] and row[:2] not in inserted_keys for row in rows)
+        return len(rows) >= CHUNK_ROW_COUNT and all(row[2] and row[:2] not in written_keys for row in rows)
 
     def _write_chunk(self, copy: TrackedCopy, is_join: bool, has_peer_lock: bool) -> Procedure[None]:
         owner, is_overlapping = LockOwner((2**63, self._roster.name, 0)), self.is_applying
@@ -158,9 +158,9 @@ class RowWriter:
                 self._tracker.record_copied_tables(view, trial)
                 self.save_rows(trial.operations)
                 commit = Commit(COPY_ID, trial.operations, [])
-                inserted_keys = {change[:2] for change in view_changes.get(view, ()) if change[2] is None}
-                is_insertion = len(inserted_keys) == len(view_changes.get(view, ())) == len(changes)
-                self._unapplied[owner] = inserted_keys if is_insertion else None
+                written = view_changes.get(view, ())
+                has_deletion = not all(change[3] for change in written)
+                self._unapplied[owner] = None if has_deletion else {change[:2] for change in written}
                 finish_chunk = partial(self._finish_chunk, owner)
                 self._apply_queue.enqueue_local(
                     QueuedCommit(commit, trial.locks, finish_chunk, None, view_changes)
