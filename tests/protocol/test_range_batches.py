@@ -240,7 +240,7 @@ def test_batch_that_waits_for_a_ticket_of_its_successor_needs_no_vote_timeout():
             packet.receiver == "a" and isinstance(packet.message, Delta) and packet.message.header.batch
         )
     )
-    bookings = book_rides(scenario, range(1, 18, 3))
+    bookings = book_rides(scenario, [1, 4, 7])  # The first batch has only the last one.
     scenario.wait_until(lambda: held.packets and scenario.select_rows("a", "SELECT n FROM total") == [(2,)])
     bookings.append(scenario.submit_transaction("a", BOOK_WITH_COUNT))
     scenario.wait_until(lambda: len(held.packets) == 2)
@@ -249,7 +249,7 @@ def test_batch_that_waits_for_a_ticket_of_its_successor_needs_no_vote_timeout():
     assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
     assert scenario.get_counter("wounded_attempts") > 0
     assert scenario.get_counter("vote_timeouts") == 0
-    assert scenario.select_rows("d", "SELECT value FROM ride WHERE id = 99") == [(6,)]
+    assert scenario.select_rows("d", "SELECT value FROM ride WHERE id = 99") == [(3,)]
 
 
 @pytest.mark.parametrize("group_names", [("ad", "ah", "hi", "ij"), ("adh", "hi", "ij")])

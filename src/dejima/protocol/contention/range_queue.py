@@ -42,8 +42,9 @@ from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.retries import BATCH_DEPENDENT_CODES
 
 MAX_BATCH_SIZE = 32
-_MAX_COLLECTING_COUNT = 3
-_MIN_OVERLOAD_COUNT = _MAX_COLLECTING_COUNT * MAX_BATCH_SIZE
+_MAX_COLLECTING_COUNT = 2
+"""One more may start if it is full. A smaller one would only wait for the proposals of the others."""
+_MIN_OVERLOAD_COUNT = 3 * MAX_BATCH_SIZE
 """A shorter queue is late because a member is slow, and empties with the next batches."""
 _BATCH_INTERVAL_SECONDS = 0.008
 """While a batch collects votes. Each batch is proposed a round of the witnesses after the one before it."""
@@ -142,9 +143,10 @@ class RangeQueue(BatchPolicy):
         if CoordinatorPhase.PRIVATE in phases or not scheduler.ranges.may_start_trial(self._range):
             return math.inf
         if collecting_count := phases.count(CoordinatorPhase.COLLECTING):
-            if collecting_count >= _MAX_COLLECTING_COUNT:
+            is_full = len(self.waiting) >= MAX_BATCH_SIZE
+            if collecting_count >= _MAX_COLLECTING_COUNT + is_full:
                 return math.inf
-            if now < self._next_start_time and len(self.waiting) < MAX_BATCH_SIZE:
+            if now < self._next_start_time and not is_full:
                 return self._next_start_time
         if writes := self._take_writes():
             self._next_start_time = now + _BATCH_INTERVAL_SECONDS
