@@ -35,6 +35,10 @@ The second option was the first guess. It overlooked that an insertion of a row 
 | `Proceed` does not wait for the predecessors' decisions | A chain of deferring writes advances by one round trip per link, not by one commit. Those 50 runs did not gain: 5,427 stale trials. |
 | A claim's wait is no slow vote | Not measured alone |
 
+Without the early `Proceed`, the changes took a booking's p50 from 51-58 to 38-43 ms, in six alternating pairs of runs of 8 or 15 s:
+`production` with 2 apps, 2 dispatchers and 4 fleets, `--rate 150 --round-trip-ms 5`, on 8 cores of a busy machine. Single stalls decided
+the p99 of such short runs: 77 to 187 ms before, and 55 to 198 ms after.
+
 A cancellation of a ride that two fleets share is still withheld, because either fleet can reassign it away from the other.
 
 ## Following an attempt that withholds
