@@ -2,19 +2,25 @@
 
 One file per design decision: the problem, each option with its numbers, and the wrong guesses. [bugs/](bugs) has one file per bug.
 
+- [Claims that avoid absent members](absent-members.md)
 - [Quiescence and agreement from one checksum](agreement-without-digests.md)
 - [Amendments and origins](amendments.md)
+- [A booking without a deferral](booking-deferral.md)
 - [The highest rates on one machine, and restarts with many keys](chain-rates.md)
 - [One feed event per transaction](change-feed-cursors.md)
 - [Locks of claims and of large transactions](claim-and-range-locks.md)
+- [Verifying ordered claims, and loading one zone](claim-order-check.md)
 - [Memory, descriptors and credentials of connections](client-resources.md)
 - [One attempt for writes that arrive together](coalescing.md)
 - [One Paxos instance per attempt, not one log per coordinator](commit-per-attempt.md)
 - [Recovery mechanisms that caused the overload they reacted to](congestion.md)
+- [The rate of a join](copy-rate.md)
 - [Database work as jobs](database-jobs.md)
 - [Datalog putbacks run as index nested loops over single-table lookups](datalog-evaluation.md)
+- [Digests that the database computes](digests-in-the-database.md)
 - [Earlier figures](earlier-figures.md)
 - [CPU time of trials and applies on SQLite](engine-cpu.md)
+- [The rows of an evicted member](evicted-rows.md)
 - [Evaluating expressions](expressions.md)
 - [Refusing the writes of a hot row within a second](failure-latency.md)
 - [Migrations of frameworks under load](framework-migrations.md)
@@ -27,9 +33,11 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Putbacks and private data](key-updates.md)
 - [Large transactions as commuting trials](large-transactions.md)
 - [Leads](leads.md)
+- [Round trips on one machine](link-delay.md)
 - [Which syncs a commit pays for, and who waits for them](log-syncs.md)
 - [Measurements on one machine](measurements.md)
 - [Model checking the protocol as built](model-checking.md)
+- [The process layout of a busy peer](multi-core-layouts.md)
 - [Native sessions on PostgreSQL](native-sessions.md)
 - [An alliance written from the manual](new-user-alliance.md)
 - [Notifications of a trial](notifications.md)
@@ -37,6 +45,7 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Which timestamp to propose](ordering-waits.md)
 - [Changes that bypass the guards](outside-changes.md)
 - [The package layout](package-layout.md)
+- [Showing what a write waits for](phase-tracing.md)
 - [Pipelining without a dependency in the commit protocol](pipelining.md)
 - [The join order of apply on PostgreSQL](postgresql-apply-plan.md)
 - [Capturing row operations in PostgreSQL](postgresql-capture.md)
@@ -49,17 +58,22 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Delegated updates are terms, not SQL](prediction-terms.md)
 - [Many nodes on few cores](process-layout.md)
 - [The production profile](production-profile.md)
+- [Protocol levels](protocol-levels.md)
 - [Proving putbacks](proving-putbacks.md)
 - [Publishing alliance.toml](publishing.md)
+- [Batches at the owner of a contended range](range-batches.md)
 - [A switch is an ordinary attempt](reconfiguration.md)
 - [Hot rows after an outage](recovery-after-an-outage.md)
 - [Rows that reference each other](reference-cycles.md)
 - [Repairing rows before a group starts](repair-before-start.md)
+- [How a replay finds its rows](replay-addressing.md)
+- [Reservations: `FOR UPDATE` across members](reservations.md)
 - [Resident memory of an idle peer](resident-memory.md)
 - [Positions after a resynchronization](resynchronized-positions.md)
 - [Retention by age](retention.md)
 - [Batches whose changes return to their origin](returned-changes.md)
 - [Review of the restored checks](review-of-checks.md)
+- [The pause of a rule change or a migration](rule-changes.md)
 - [What the correctness fixes cost](safeguard-costs.md)
 - [Scaling to 1,000 machines](scaling-machines.md)
 - [What the simulator found](simulation-findings.md)
@@ -73,6 +87,8 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Interactive transactions on SQLite's only writer](sqlite-sessions.md)
 - [Comparing timestamps and decimals on SQLite](sqlite-value-comparisons.md)
 - [Standbys](standbys.md)
+- [Where the time goes at b4dd146](time-table-b4dd146.md)
+- [Where the time goes with batched claims and compiled plans](time-table-batches.md)
 - [Timelines](timelines.md)
 - [Trials in worker processes](trial-worker.md)
 - [Unmanaged tables and prepared transactions](unmanaged-tables.md)
@@ -80,3 +96,4 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Views whose cost grew with the table](view-maintenance.md)
 - [Who vouches for a starting peer](vouching.md)
 - [When a witness is ready](witness-readiness.md)
+- [Writers of a shared table](writers.md)
