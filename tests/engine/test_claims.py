@@ -66,6 +66,18 @@ def test_claim_waits_if_it_finds_too_few_rows(database):
     assert all(have_conflict(last, holder) for holder in holders)
 
 
+def test_claims_of_an_empty_range_conflict_only_with_its_writers(database):
+    requests = [
+        TrialRequest([Step(incoming=[("g", [("ride", (ride,), None, (ride, 9))])])], excluded_keys=set())
+        for ride in (10, 11)
+    ]
+    first, second = database.run_trials(requests)
+
+    assert first.steps[0].refusal is not None
+    assert not have_conflict(first, second)
+    assert have_conflict(first, database.run_trial([build_step("UPDATE cab SET zone = 9 WHERE id = 4")]))
+
+
 def test_repeated_trial_claims_the_row_that_it_holds(database):
     _, second = database.run_trials([request_ride(10), request_ride(11)])
     [repeated] = database.run_trials([request_ride(11, second, held_locks=second.locks)])

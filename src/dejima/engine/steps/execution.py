@@ -14,7 +14,7 @@ from dejima.engine.claims.runner import ClaimRegistry, ClaimRunner
 from dejima.engine.refusals import StepError
 from dejima.engine.sql_analysis import run_analysis
 from dejima.engine.waiting import run_in_thread, yield_if_due
-from dejima.model.changes import EXCLUSIVE, READ, LockSet, Row
+from dejima.model.changes import EXCLUSIVE, READ, LockSet, Row, merge_locks
 from dejima.model.transactions import Statement, StatementResult, Status
 from dejima.rules.locks.constraints import Lookup
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT
@@ -141,13 +141,24 @@ class SqlExecutor:
         try:
             if claim_runner:
                 rows: list[Row] | None = self._run_claim(claim_runner, parameters, accepts_fewer=False)
-                if rows is not None:
-                    return rows
+                return self._claim_with_range_lock(statement, lock_plan, parameters) if rows is None else rows
             lock_plan.add_read_locks(parameters, locks)
             return self.backend.fetch_rows(statement, parameters)
         except StepError:
             lock_plan.add_failure_locks(parameters, locks)
             raise
+
+    def _claim_with_range_lock(self, statement: Any, lock_plan: StatementPlan, parameters: Any) -> list[Row]:
+        """A claim that finds no row only reads its range, despite FOR UPDATE, so such claims do not queue."""
+        locks, start = self.locks, len(self.backend.operations)
+        range_locks: LockSet = {}
+        lock_plan.add_read_locks(parameters, range_locks)
+        read_locks = {key: locks.get(key, 0) | mode & READ for key, mode in range_locks.items()}
+        merge_locks(locks, range_locks)
+        rows = self.backend.fetch_rows(statement, parameters)
+        if not rows and len(self.backend.operations) == start:
+            locks.update(read_locks)
+        return rows
 
     def lock_query(self, sql: str, parameters: Any) -> None:
         """Take the locks of a rule that only reads, without running it."""
