@@ -1,5 +1,6 @@
 """Encodes and decodes parts of PostgreSQL protocol messages, without building an object for each."""
 
+import re
 import struct
 from collections.abc import Sequence
 
@@ -7,7 +8,7 @@ RawRow = list[bytes | None]
 
 IDLE, IN_TRANSACTION, FAILED = b"ITE"
 """The transaction statuses of ReadyForQuery."""
-CLOSE_COUNT_PER_CALL = 4
+_CLOSE_COUNT_PER_CALL = 4
 LENGTH = struct.Struct("!i")
 COUNT = struct.Struct("!H")
 HEADER = struct.Struct("!Bi")
@@ -28,8 +29,12 @@ _START_CALL = _CLOSE_STATEMENT + _CLOSE_PORTAL
 _END_CALL = _CLOSE_STATEMENT + build_message(b"E", _CALL_NAME + bytes(4)) + _CLOSE_PORTAL
 _NESTED_NAME = b"dejima_nested\0"
 _CLOSE_NESTED = build_message(b"C", b"S" + _NESTED_NAME) + build_message(b"C", b"P" + _NESTED_NAME)
-CALL_START_RESPONSE = b"".join(map(build_message, (b"3", b"3", b"1", b"2", b"3")))
-"""The server's answer to the messages of a call that precede its Execute."""
+CLOSE_COMPLETE = build_message(b"3")
+_CALL_START_RESPONSE = b"".join(map(build_message, (b"3", b"3", b"1", b"2", b"3")))
+_CALL_END_PATTERN = rb"C\0\0\0.[^\0]+\x00" + CLOSE_COMPLETE
+CALL_RESPONSE_PATTERN = re.compile(b"(?:%b|%b)+" % (_CALL_START_RESPONSE, _CALL_END_PATTERN), re.DOTALL)
+"""Matches a run of the responses that precede and follow the rows of calls. No client's command has one."""
+_FIELD_PATTERN = re.compile(rb"([^\0])([^\0]*)")
 
 
 def build_call(
@@ -62,7 +67,7 @@ def nest_statement(call: bytes, sql: bytes) -> bytes:
 
 def count_close_messages(calls: bytes) -> int:
     """Return the number of Close messages in joined `calls`, whose arguments are text."""
-    return CLOSE_COUNT_PER_CALL * calls.count(_START_CALL) + 2 * calls.count(_CLOSE_NESTED)
+    return _CLOSE_COUNT_PER_CALL * calls.count(_START_CALL) + 2 * calls.count(_CLOSE_NESTED)
 
 
 def build_description_call(sql: bytes, parameter_types: bytes) -> bytes:
@@ -88,7 +93,7 @@ def split_messages(data: bytes) -> list[bytes]:
 
 def parse_fields(message: bytes) -> dict[bytes, bytes]:
     """Return the fields of an ErrorResponse or a NoticeResponse by their type byte."""
-    return {field[:1]: field[1:] for field in message[HEADER.size : -2].split(b"\0")}
+    return dict(_FIELD_PATTERN.findall(message, HEADER.size))
 
 
 def parse_description(message: bytes) -> list[tuple[int, int, int]]:

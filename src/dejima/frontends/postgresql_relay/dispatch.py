@@ -605,11 +605,11 @@ class Dispatcher:
         self._backend.capture.reset()
         self.statements.portals.clear()
         self.statements.portal_values.clear()
-        if not transaction.effects.may_have_key:
+        if transaction.leaves_empty_key():
             state.key.mark_empty()
-        elif not keeps_key and (
-            transaction.uses_key() or (transaction.effects.has_error and not is_committed)
-        ):
+        effects = transaction.effects
+        needs_reset = transaction.uses_key() or (effects.has_error and not is_committed)
+        if needs_reset and effects.may_have_key and not keeps_key:
             state.clear_key()
         state.forget_uncommitted(ends_transaction=True)
         if state.views.needs_calls() and self._backend.status == wire.IDLE:

@@ -121,7 +121,8 @@ class SessionState:
 
     def clear_key(self) -> None:
         """Outside a transaction, empty the backend's idempotency key and set its last transaction id."""
-        self.key.assign_value("")
+        if not self.key.is_known_empty():
+            self.key.assign_value("")
         self._backend.defer_setting(LAST_TRANSACTION_ID, self.last_transaction_id)
 
     def forget_modes(self) -> None:

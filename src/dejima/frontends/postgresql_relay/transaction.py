@@ -67,7 +67,8 @@ class Transaction:
         self.locks = TransactionLocks(service, channel, state.database, self.abort)
         self.locks.inherited, state.commit_locks = state.commit_locks, {}
         self.lifecycle = Lifecycle()
-        self.effects = Effects(may_have_key=not state.key.is_known_empty())
+        self._had_empty_key = state.key.is_known_empty()
+        self.effects = Effects(may_have_key=not self._had_empty_key)
         self.has_tcp_timeout = False
         """`SET_TCP_TIMEOUT` has run, and no later command can have undone it."""
         self.claim_runs: list[ClaimRun] = []
@@ -233,6 +234,10 @@ class Transaction:
         if self.effects.has_audited_cursor and self.effects.has_unmanaged_writes() and not self._needs_vote():
             await self.run_deferred_work()  # A deferred trigger may write a managed table.
         return self._needs_vote()
+
+    def leaves_empty_key(self) -> bool:
+        """Return whether the backend's key is certainly empty, once the transaction has ended."""
+        return not self.effects.may_have_key or (self._had_empty_key and self._reads_key_at_rollback)
 
     def _only_changes_rows(self) -> bool:
         """Return whether the backend's next request is the rollback in `finish_capture`."""

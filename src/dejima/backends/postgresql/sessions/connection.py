@@ -313,9 +313,9 @@ class SessionConnection(asyncio.Protocol):
                 self._handle_control_message(message_type, data[start:end])
             elif self._hidden_close_count:
                 run_start = end
-                if data.startswith(wire.CALL_START_RESPONSE, start):
-                    run_start = end = start + len(wire.CALL_START_RESPONSE)
-                    self._hidden_close_count -= wire.CLOSE_COUNT_PER_CALL - 1
+                if match := wire.CALL_RESPONSE_PATTERN.match(data, start):
+                    run_start = end = match.end()
+                    self._hidden_close_count -= match[0].count(wire.CLOSE_COMPLETE)
                 elif message_type == _CLOSE_COMPLETE:
                     self._hidden_close_count -= 1
                 elif message_type == _DATA_ROW:
