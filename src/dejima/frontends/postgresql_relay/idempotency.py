@@ -95,6 +95,9 @@ class Transcript:
         """For each of `responses`."""
         self._unhashed_output = b""
         """Of writes. Most transactions end without a key, and never need its digest."""
+        self._unhashed_commands: list[tuple[str, Command, bool]] = []
+        """The arguments of the latest calls of `add_command`, for the same reason."""
+        self._unhashed_byte_count = 0
         self._stored_results: list[StatementResult] = []
         self._stored_responses: Iterator[tuple[bytes, bytes]] = iter(())
 
@@ -121,12 +124,14 @@ class Transcript:
 
     def has_same_requests(self, stored: list[StatementResult]) -> bool:
         """Return whether the `stored` results show that the requests differ at most in result formats."""
+        self._hash_commands()
         has_digest = is_transcript(stored) and len(stored) > _PORTABLE_RESULT
         return has_digest and stored[_PORTABLE_RESULT].rows[0][0] == self._portable_hash.digest()
 
     def build_work(self) -> Captured:
         """Return what identifies the transaction for its key, without operations."""
-        return Captured([Statement(self._request_hash.hexdigest())], [], self._build_results())
+        results = self._build_results()
+        return Captured([Statement(self._request_hash.hexdigest())], [], results)
 
     def check_results(self, stored: list[StatementResult]) -> None:
         """Raise an error unless the client has seen, or can be sent, what the `stored` commit returned."""
@@ -135,13 +140,31 @@ class Transcript:
                 raise RepeatedKeyError(stored)
             _check_digests(own, stored, _RESPONSE_INDEX)
 
-    def add_request(self, sql: str, arguments: bytes, *, is_write: bool = True, formats: bytes = b"") -> None:
+    def add_command(self, sql: str, command: Command, *, is_write: bool) -> None:
+        """Record a Query or a Bind that the server has accepted."""
+        self._unhashed_commands.append((sql, command, is_write))
+        self._unhashed_byte_count += len(sql) + len(command.messages)
+        if self._unhashed_byte_count > _MAX_UNHASHED_BYTES:
+            self._hash_commands()
+
+    def add_request(self, sql: str, arguments: bytes, *, is_write: bool = True) -> None:
+        """Record a request whose `arguments` come from elsewhere than a Bind."""
+        self._hash_commands()
+        self._hash_request(sql, arguments, b"", is_write=is_write)
+
+    def _hash_commands(self) -> None:
+        for sql, command, is_write in self._unhashed_commands:
+            self._hash_request(sql, *split_arguments(command), is_write=is_write)
+        self._unhashed_commands, self._unhashed_byte_count = [], 0
+
+    def _hash_request(self, sql: str, arguments: bytes, formats: bytes, *, is_write: bool) -> None:
         data = sql.encode(errors="surrogateescape") + b"\0" + arguments
         (self._request_hash if is_write else self._query_hash).update(data + formats)
         self._portable_hash.update(data)
 
     def add_resumption(self) -> None:
         """Record an Execute without Bind. Its rows cannot be converted, so the result formats must agree."""
+        self._hash_commands()
         self._portable_hash.update(self._request_hash.digest() + self._query_hash.digest())
 
     def add_response(self, command: Command, output: bytes, *, is_write: bool) -> None:
@@ -169,6 +192,7 @@ class Transcript:
         self._unhashed_output = b""
 
     def _build_results(self) -> list[StatementResult]:
+        self._hash_commands()
         self._hash_output()
         digests = StatementResult(
             _COLUMNS,

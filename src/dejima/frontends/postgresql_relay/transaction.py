@@ -35,7 +35,7 @@ from dejima.frontends.pgwire.analysis import analyze_text
 from dejima.frontends.pgwire.errors import READ_ONLY_SQL_TRANSACTION, SqlError, convert_refusal
 from dejima.frontends.postgresql_relay.channel import Channel, RelayedError
 from dejima.frontends.postgresql_relay.claims import ClaimRun, add_claim_locks, add_recheck_locks
-from dejima.frontends.postgresql_relay.commands import MAX_NAME_BYTES, split_arguments
+from dejima.frontends.postgresql_relay.commands import MAX_NAME_BYTES
 from dejima.frontends.postgresql_relay.effects import Effects
 from dejima.frontends.postgresql_relay.idempotency import (
     SHOW_KEY,
@@ -556,15 +556,13 @@ class Transaction:
 
     def _add_request(self, execution: Execution) -> None:
         command, statement = execution.command, execution.statement
-        if command.is_simple or command.arguments is not None:
-            is_copy = statement.is_copy_in
-            data, formats = (
-                (b"%d" % self._channel.copy_checksum, b"") if is_copy else split_arguments(command)
-            )
-            sql = execution.prepared.sql + statement.query
-            self.transcript.add_request(sql, data, is_write=statement.may_write, formats=formats)
+        sql, transcript = execution.prepared.sql + statement.query, self.transcript
+        if not command.is_simple and command.arguments is None:
+            transcript.add_resumption()
+        elif statement.is_copy_in:
+            transcript.add_request(sql, b"%d" % self._channel.copy_checksum, is_write=statement.may_write)
         else:
-            self.transcript.add_resumption()
+            transcript.add_command(sql, command, is_write=statement.may_write)
 
     async def _take_operations(self, locks: LockSet) -> tuple[OperationLog, list[Any]]:
         """Record and lock the new captured rows. Return them if audited, and the writes to shared tables."""
