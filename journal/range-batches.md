@@ -45,6 +45,43 @@ settled together. The price is one more trial of the aborted batches.
 If one row is refused for every claim, each substitute fails in turn (`SUBSTITUTE_WITHOUT_END` in `model/range_batches.pml`). After
 two rounds, all remaining steps therefore become probes.
 
+## Results
+
+All processes shared one machine, whose other cores were saturated. Each figure is one verified run; latencies are p50/p99 in ms.
+
+| Load | Result |
+|---|---|
+| Bookings only, no added delay, 8 cores: surges of 700/s in one zone, and 100/s elsewhere | All commit. The surges take 22 to 31 in the median and 34 to 266 at p99. Other zones: 14/91, against 18/51 with the surges spread over 100 zones. |
+| The same, 300 rejections/s in one empty zone | Other zones: p99 38, against 36 with 8,000 empty zones. With `SKIP LOCKED`, 51 against 38, and 195 before its empty claims took read locks. |
+| `production`, 4 apps, 4 fleets, 5 ms, 8 cores, `--rate 100` | Bookings 37/52 |
+| The same with `--hot-zone-rate 100`; the cores are 89% busy | Hot zone 92/193, others 70/120 |
+| The same with 20 ms and 10% rejections; 81% busy | Hot zone 1,144 in the median, and 7 of 823 are refused. Without the hot zone, 89/202. |
+| 8 fleets, 16 cores, `--hot-zone-rate 500` | Overloaded: 15% are refused. With their later steps these are 2,000 writes/s of 9 ms CPU time each, which 16 cores do not have. |
+| The same, with the later steps postponed until after the load | 500/s, none refused, 359/634. The range is near its limit. |
+
+So 500 claims/s within twice the uncontended p99 is not shown on real processes. In the last run a batch of 32 took 39 ms, and
+28 refused batches with their successors cost about a quarter of the range's time. Alone, that trial takes 0.75 to 0.85 ms per claim in
+batches of 16 to 32 and 1.95 ms for one claim, in one round trip. It is the range's serial work, apart from the main thread's share.
+
+The next table is modelled: the simulator with 3 apps and 2 fleets, 10% cancellations, a trial of 1 ms plus 0.8 ms per step at the
+owner, and a protocol thread that takes no time. One seed, 1,200 claims.
+
+| Claims/s | Round trip | Rejected | Variant | p50/p99 |
+|--:|--:|--:|---|---|
+| 5 | 5 | 1% | Uncontended | 27/39 |
+| 500 | 5 | 1% | **As built** | 41/67 |
+| 500 | 5 | 1% | Three batches collect votes | 41/65 |
+| 500 | 5 | 1% | The same, without substitutes | 41/102 |
+| 500 | 5 | 1% | One batch collects votes | 57/118 |
+| 700 | 5 | 1% | As built; with three batches | 45/84; 47/126 |
+| 5 | 20 | 1% | Uncontended | 80/130 |
+| 500 | 20 | 1% | As built; with three batches | 128/200; 146/247 |
+| 250 | 5 | 10% | Three batches; without substitutes | 50/147; 69/498 |
+| 500 | 5 | 10% | Three batches | Overloaded: 15% are refused |
+
+With 10% rejections nearly every batch runs at least twice. Only a withdrawal within the attempt would lift that limit. Four rounds
+of substitutes instead of two were better at 20 ms (p99 385 against 589) and worse at 5 ms (245 against 164).
+
 ## Wrong guesses
 
 - The first version returned a queued write to its origin as soon as it blocked another there. Returned writes run alone, and 20 of
@@ -52,6 +89,13 @@ two rounds, all remaining steps therefore become probes.
 - Trials in arrival order deadlocked two dispatchers that served the same bookings, until the backlog was refused. They now start oldest first.
 - Keying the queue only by ordered claims lost the batching of `min(id)` claims, which lock a table. Any key that three rivals read
   and write now gets a queue.
+- A batch replayed its base under the `ApplyLatch`, so trials and applies alternated, and an apply waited 237 ms. A trial that only skips
+  the rows of its base needs no latch (`TrialRequest.skipped_base`). That alone raised a saturated zone from 141 to 143 claims/s; it
+  reached 200/s only together with one round trip per batch and two trial workers.
+- Cancellations were queued only after a lock conflict. Between an abort and its retry nothing blocks them, and each one that got in
+  made the retry run three trials, 180 ms instead of 40. They are now compared with the last claim's span.
+- A write that waited for a ticket never wounded the batch that later shared the ticket's locks, so that deadlock lasted until the
+  vote deadline. A deferred abort now wounds the batch.
 
 ## What it costs
 
