@@ -19,6 +19,7 @@ from dejima.protocol.attempts.coordinator_state import (
     Interrupted,
     NeedsHints,
     StepsRefused,
+    StepsUnsettled,
     Yielded,
 )
 from dejima.protocol.attempts.executor import Executor
@@ -446,6 +447,8 @@ class Coordinator:
             if attempt.votes[peer].vote_type is VoteType.WAITING
         ):
             return  # A `Proceed` is unanswered.
+        if unsettled_steps := attempt.list_unsettled_steps():
+            return self.abort_attempt(attempt, StepsUnsettled(unsettled_steps))
         non_yes_votes = sorted(attempt.non_yes_votes.items())
         deferring = [peer for peer, _ in non_yes_votes if attempt.votes[peer].completing_peers is not None]
         if deferring:

@@ -41,6 +41,12 @@ class StepsRefused(Struct):
     refusals: dict[int, Refusal]
 
 
+class StepsUnsettled(Struct):
+    """The refusals of `steps` are not final before a `Proceed`, which could disclose later steps."""
+
+    steps: tuple[int, ...]
+
+
 class NeedsHints(Struct):
     """A participant sent a change too early."""
 
@@ -59,7 +65,9 @@ class Diverted(Struct):
     host: str
 
 
-AbortReason = Conflict | Interrupted | Failed | StepsRefused | NeedsHints | Yielded | Diverted
+AbortReason = (
+    Conflict | Interrupted | Failed | StepsRefused | StepsUnsettled | NeedsHints | Yielded | Diverted
+)
 
 
 class BatchPolicy(Protocol):
@@ -185,6 +193,21 @@ class CoordinatorState:
             vote_types == {VoteType.WAITING}
             and not any(vote.refusals or vote.hints for vote in self.votes.values())
         )
+
+    def list_unsettled_steps(self) -> tuple[int, ...]:
+        """Return the steps of a batch for which a peer has stopped forwarding others, while a peer waits.
+
+        The changes that it does not forward may hide what the waiting peer withholds.
+        """
+        participation, vote_types = self.participation, self.non_yes_votes.values()
+        batch, execution = participation.header.batch, participation.execution
+        if batch is None or execution is None or VoteType.WAITING not in vote_types:
+            return ()
+        if VoteType.RETRACTED in vote_types:
+            return tuple(execution.results)
+        refused = filter(participation.cascade.is_step_shared, self.collect_refusals().keys() - batch.probes)
+        steps = tuple(sorted(refused))
+        return steps if steps and steps[0] < max(execution.results) else ()
 
     def is_blocked(self) -> bool:
         """Return whether the attempt may be in a deadlock. Any other is about to finish."""

@@ -10,7 +10,7 @@ from dejima.engine.amendments.versions import AMENDMENT_PENDING
 from dejima.engine.interface import PUTBACK_MISMATCH, Accepted, Step
 from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.amendments import RoundGrants
-from dejima.protocol.attempts.cascade import Output, Results, list_withdrawn
+from dejima.protocol.attempts.cascade import Cascade, Output, Results, list_withdrawn
 from dejima.protocol.attempts.hints import HintCodec, list_partial_changes
 from dejima.protocol.attempts.input_search import find_alternatives
 from dejima.protocol.attempts.partial_inputs import PartialInputFilter
@@ -44,6 +44,18 @@ def _select_steps(batch: Batch, steps: Collection[int]) -> Batch:
     """Return what the receivers of `steps` may know of `batch`."""
     tickets = {index: batch.tickets[index] for index in steps}
     return structs.replace(batch, probes=batch.probes.intersection(steps), tickets=tickets)
+
+
+def _add_transferred_changes(cascade: Cascade, released: Results, results: Results) -> Results:
+    """Return `released` with the origins' own changes, without which no origin sends its other deltas."""
+    released = released.copy()
+    for index, result in results.items():
+        group, transferred = cascade.transferred_changes[index]
+        if type(kept := released[index]) is Accepted and group not in kept.changes:
+            known = set(transferred)
+            changes = [change for change in result.changes.get(group, ()) if change in known]
+            released[index] = structs.replace(kept, changes=kept.changes | {group: changes})
+    return released
 
 
 @dataclass(eq=False)
@@ -107,6 +119,8 @@ class Propagator:
         if participation.may_defer:
             undeferred = released
             released, completing_peers = self._partial_inputs.remove_deferred(participation, undeferred)
+        if released is not results and participation.cascade.transferred_changes:
+            released = _add_transferred_changes(participation.cascade, released, results)
         self._send_deltas(participation, released)
         if participation.may_defer and not (
             released is undeferred or participation.cascade.is_propagated(undeferred)

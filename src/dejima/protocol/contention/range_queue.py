@@ -28,6 +28,7 @@ from dejima.protocol.attempts.coordinator_state import (
     Failed,
     Interrupted,
     StepsRefused,
+    StepsUnsettled,
 )
 from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
 from dejima.protocol.attempts.table import AttemptTable
@@ -222,6 +223,9 @@ class RangeQueue(BatchPolicy):
         match reason:
             case StepsRefused(refusals):
                 self._select_probes(writes, refusals, attempt.participation)
+            case StepsUnsettled(steps):
+                for index in sorted(writes.keys() & steps):
+                    self._scheduler.refuse_write(writes[index])
             case Conflict() | Interrupted(is_vote_timeout=False):
                 for write in writes.values():
                     write.abort_count += not self.batches

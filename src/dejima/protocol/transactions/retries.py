@@ -6,6 +6,7 @@
 | `Interrupted` | retry | retry alone | retry |
 | `Failed` | refuse | refuse the known steps, or else retry alone | the same |
 | `StepsRefused` | refuse | retry, refused steps alone | refuse what ran on committed state, probe the rest |
+| `StepsUnsettled` | | retry, those steps alone | the same |
 | `Failed` with `NOT_TRANSFERABLE` | retry without a transfer | | |
 | `NeedsHints` | retry with hints | retry alone | retry alone |
 | `Yielded` | retry when the suspect answers | | |
@@ -29,6 +30,7 @@ from dejima.protocol.attempts.coordinator_state import (
     Interrupted,
     NeedsHints,
     StepsRefused,
+    StepsUnsettled,
     Yielded,
 )
 from dejima.protocol.attempts.participant_state import ParticipantState
@@ -140,10 +142,14 @@ class RetryTable:
                     for index, transaction in participation.transactions.items()
                     if index not in steps and transaction.outcome is None
                 ]
-            case StepsRefused(refusals), Batch(host=""):
-                for index in participation.transactions.keys() & refusals:
+            case StepsRefused(indexes) | StepsUnsettled(indexes), Batch(host=""):
+                for index in participation.transactions.keys() & indexes:
                     transactions[index].max_step_count = 1
                 return transactions
+            case StepsUnsettled(steps), Batch():
+                for index in reversed(steps):
+                    self._transactions.schedule_unbatched(participation.transactions[index])
+                return [each for index, each in participation.transactions.items() if index not in steps]
             case StepsRefused(refusals), Batch():
                 return self._settle_turn(participation, refusals)
             case _:

@@ -1,0 +1,115 @@
+"""A batch sends no row that the same write, alone, would keep inside the member.
+
+App a books rides at d, and hides some of them through i. Member x gets the receipts of the other rides.
+"""
+
+import pytest
+
+from dejima.config.model import (
+    Alliance,
+    ColumnType,
+    Group,
+    PeerConfig,
+    RejectRule,
+    Settings,
+    Share,
+    SharedTable,
+)
+from dejima.model.transactions import Status
+from dejima.protocol.messages import Delta
+from dejima.verification.simulation.database import ReusableDatabase
+from dejima.verification.simulation.network import Conditions
+from tests.protocol.scenarios import Scenario, SqlAction
+from tests.protocol.test_range_batches import BOOK, RIDES, VEHICLES
+
+SCHEMA = f"""{RIDES}
+CREATE TABLE receipt (id INTEGER PRIMARY KEY, zone INTEGER, value INTEGER);
+CREATE TABLE hidden (id INTEGER PRIMARY KEY, zone INTEGER, value INTEGER);
+{VEHICLES.format(1)}"""
+TABLE = SharedTable(("id",), dict.fromkeys(("id", "zone", "value"), ColumnType.INTEGER))
+VIEW = "SELECT id, zone, value FROM"
+RECEIPTS = f"{VIEW} ride WHERE NOT EXISTS (SELECT 1 FROM hidden WHERE hidden.id = ride.id)"
+SECRET, REJECTED_RIDE = 777, 50
+
+
+def create_scenario(receipt_groups, book_sql=BOOK, **settings):
+    rule = RejectRule(f"new.id = {REJECTED_RIDE}", "refused")
+    shares = {
+        "a": [Share("ad", "ride", f"{VIEW} ride"), Share("ai", "hidden", f"{VIEW} hidden")],
+        "i": [Share(group, "hidden", f"{VIEW} hidden", reject=(rule,)) for group in ("ai", "di")],
+        "d": [Share("ad", "ride", f"{VIEW} ride", book_sql), Share("di", "hidden", f"{VIEW} hidden")],
+        "x": [],
+    }
+    for group in receipt_groups:
+        shares["d"].append(Share(group, "receipt", RECEIPTS, "reject", "reject", "reject"))
+        shares[group.replace("d", "")].append(Share(group, "receipt", f"{VIEW} receipt"))
+    groups = {
+        name: Group(tuple(name), {share.table: TABLE for share in shares[name[0]] if share.group == name})
+        for name in ("ad", "ai", "di", "dx")
+    }
+    witnesses = {"main": ("w1", "w2", "w3")}
+    alliance = Alliance(
+        "test", dict.fromkeys(shares, "main"), witnesses, groups, settings=Settings(**settings)
+    )
+    databases = {
+        name: ReusableDatabase(alliance, PeerConfig(name, "peer.toml", tuple(each), SCHEMA))
+        for name, each in shares.items()
+    }
+    scenario = Scenario(alliance, databases, "SELECT 1", write_trace=None)
+    scenario.cluster.network.conditions = Conditions(0.0025, 0.0025, is_ordered=True)
+    return scenario
+
+
+def book_ride(scenario, ride_id, *other_actions, is_hidden=True):
+    row = {"id": ride_id, "value": SECRET if is_hidden and ride_id != REJECTED_RIDE else 0}
+    statements = ["INSERT INTO ride VALUES (:id, 0, :value)", "INSERT INTO hidden VALUES (:id, 0, 0)"]
+    actions = [SqlAction(sql, row) for sql in statements[: 1 + is_hidden]]
+    return scenario.submit_transaction("a", *actions, *other_actions)
+
+
+def list_leaked_rows(scenario):
+    deltas = scenario.list_messages(Delta, receiver="x")
+    rows = (after for delta in deltas for changes in delta.steps.values() for *_, after in changes)
+    return [row for row in rows if row and SECRET in row]
+
+
+def test_owner_that_withholds_from_the_origin_still_gets_its_hiding_change():
+    scenario = create_scenario(["ad", "dx"], coalescing=False)
+    bookings = [book_ride(scenario, ride_id, is_hidden=ride_id == 4) for ride_id in range(5)]
+
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+    assert scenario.get_counter("range_batches") > 0
+    assert list_leaked_rows(scenario) == []
+
+
+@pytest.mark.parametrize(
+    ("counter", "options"),
+    [("range_batches", {"coalescing": False}), ("coalesced_writes", {"book_sql": None})],
+)
+def test_refusal_of_a_step_releases_no_row_of_a_later_step(counter, options):
+    scenario = create_scenario(["dx"], **options)
+    assert scenario.wait_for_status(book_ride(scenario, 0)) is Status.COMMITTED
+    ride_ids = [1, 2, 3, 4, REJECTED_RIDE, 5, 6, 7, 8]
+    bookings = [book_ride(scenario, ride_id) for ride_id in ride_ids]
+
+    assert [scenario.wait_for_status(each) for each in bookings] == [
+        Status.REJECTED if ride_id == REJECTED_RIDE else Status.COMMITTED for ride_id in ride_ids
+    ]
+    assert scenario.get_counter(counter) > 0
+    assert scenario.get_counter("returned_writes") <= 1
+    assert list_leaked_rows(scenario) == []
+
+
+def test_refusal_in_a_turn_releases_no_row_of_a_later_step():
+    scenario = create_scenario(["dx"], book_sql=None)
+    hot_update = SqlAction("UPDATE ride SET value = value + 1 WHERE id = 0")
+    assert scenario.wait_for_status(book_ride(scenario, 0, is_hidden=False)) is Status.COMMITTED
+    for origin in "ad" * 15:
+        scenario.submit_transaction(origin, hot_update)
+    scenario.wait_until_idle()
+    bookings = [book_ride(scenario, ride_id, hot_update) for ride_id in (1, 2, REJECTED_RIDE, 3, 4)]
+
+    statuses = list(map(scenario.wait_for_status, bookings))
+    assert statuses == [Status.COMMITTED] * 2 + [Status.REJECTED] + [Status.COMMITTED] * 2
+    assert any(delta.header.batch and delta.header.batch.host for delta in scenario.list_messages(Delta))
+    assert list_leaked_rows(scenario) == []
