@@ -25,6 +25,11 @@ once assumes something.
 
 The second option was the first guess. It overlooked that an insertion of a row that the view already shows runs `on_update`.
 
+The chosen option made the same mistake: a share that rejects insertions still runs `on_update` for one that its view already shows. So
+`(SELECT flag FROM options)` in place of a default reopened the leak. A selected column is now final only if the `INSERT` reads a table that the
+same putback updates, which is what a claim looks like. If another path then replaces a claimed value, a receiver's filter has seen the first one.
+Closing that too would defer every booking again, so it is a known issue.
+
 ## What each change gains
 
 | Change | Gain |

@@ -44,7 +44,9 @@ def test_output_is_incomplete_without_another_table_of_its_input_group(open_memb
 ASSIGNMENT_SCHEMA = """CREATE TABLE seat (id int PRIMARY KEY, is_free int NOT NULL);
     CREATE TABLE ticket (id int PRIMARY KEY, note text, seat_id int DEFAULT 1, block int DEFAULT 0);
     INSERT INTO seat VALUES (1, 1); INSERT INTO ticket VALUES (1, 'old', 1, 0);"""
-SELECTING_INSERT = "INSERT INTO ticket (id, note, seat_id) SELECT new.id, new.note, id FROM seat LIMIT 1"
+CLAIM = "UPDATE seat SET is_free = 0 WHERE id = 1"
+LOOKUP_INSERT = "INSERT INTO ticket (id, note, seat_id) SELECT new.id, new.note, id FROM seat LIMIT 1"
+SELECTING_INSERT = f"{CLAIM}; {LOOKUP_INSERT}"
 KEYED_UPDATE = "UPDATE ticket SET seat_id = new.seat_id WHERE id = old.id"
 
 
@@ -53,11 +55,12 @@ KEYED_UPDATE = "UPDATE ticket SET seat_id = new.seat_id WHERE id = old.id"
     [
         (SELECTING_INSERT, {}, False),
         (SELECTING_INSERT, {"on_update": None}, False),
-        ("INSERT INTO ticket VALUES (new.id, new.note, (SELECT min(id) FROM seat), 0)", {}, False),
-        ("INSERT INTO ticket (id, note) VALUES (new.id, new.note)", {}, True),
-        ("INSERT INTO ticket (id, note, seat_id) SELECT new.id, new.note, 1 FROM seat", {}, True),
-        ("INSERT INTO ticket (id, note, seat_id) VALUES (new.id, new.note, new.id + 1)", {}, True),
+        (f"{CLAIM}; INSERT INTO ticket VALUES (new.id, new.note, (SELECT min(id) FROM seat), 0)", {}, False),
+        (f"{CLAIM}; INSERT INTO ticket (id, note) VALUES (new.id, new.note)", {}, True),
+        (f"{CLAIM}; INSERT INTO ticket (id, note, seat_id) SELECT new.id, new.note, 1 FROM seat", {}, True),
+        (f"{CLAIM}; INSERT INTO ticket (id, note, seat_id) VALUES (new.id, new.note, new.id + 1)", {}, True),
         (f"{SELECTING_INSERT}; UPDATE ticket SET seat_id = 2 WHERE id = 1", {}, True),
+        (LOOKUP_INSERT, {}, True),
         (SELECTING_INSERT, {"on_insert": None}, True),
         (SELECTING_INSERT, {"on_update": f"{KEYED_UPDATE} OR block = old.id"}, True),
         (SELECTING_INSERT, {"on_update": KEYED_UPDATE.replace("old.id", "old.seat_id")}, True),

@@ -336,3 +336,45 @@ def test_successor_follows_a_released_attempt_and_is_released_before_its_decisio
     assert [scenario.wait_for_status(each) for each in transactions] == [Status.COMMITTED] * 2
     assert len({delta.header.number for delta in scenario.list_messages(Delta, receiver="c")}) == 2
     assert scenario.select_rows("c", "SELECT secret FROM item") == [(2,)]
+
+
+@pytest.mark.parametrize(
+    "claim",
+    [
+        "",
+        pytest.param(
+            "UPDATE slot SET use_count = use_count + 1;",
+            marks=pytest.mark.xfail(strict=True, reason="a column that comes from a claimed row is final"),
+        ),
+    ],
+    ids=["lookup", "claim"],
+)
+def test_new_row_awaits_the_flag_that_replaces_a_selected_one(claim):
+    """Member b selects a flag for the new row, d brings the real one, and c filters on it for e."""
+    schema = f"""{SCHEMA} CREATE TABLE slot (flag INTEGER PRIMARY KEY, use_count INTEGER);
+        INSERT INTO slot VALUES (1, 0);"""
+    insert = "INSERT INTO item VALUES (new.id, new.value, {})"
+
+    def share_rows(group, *columns, on_insert=None, **options):
+        on_insert = on_insert or insert.format("new.flag")
+        return structs.replace(share_columns(group, *columns, **options), on_insert=on_insert)
+
+    wide = share_rows("bc", "secret", "is_public")
+    public = share_rows("ce", "secret", "is_public", condition="is_public = 1")
+    flags = [share_rows(group, "0", "is_public") for group in ("ad", "bd")]
+    secrets = share_rows("ab", "secret", on_insert=claim + insert.format("(SELECT flag FROM slot)"))
+    scenario = create_rule_scenario(
+        columns=("id", "value", "flag"),
+        a=(schema, secrets, flags[0]),
+        b=(schema, secrets, structs.replace(flags[1], on_insert="reject", on_delete="reject"), wide),
+        c=(schema, wide, public),
+        d=(schema, *flags),
+        e=(schema, public),
+    )
+    held = scenario.hold_messages(Delta, sender="d")
+    transaction = scenario.submit_transaction("a", SqlAction(f"INSERT INTO item VALUES (2, {SECRET}, 0)"))
+    scenario.run_for(0.05)
+    scenario.release_messages(held)
+
+    assert scenario.wait_for_status(transaction) is Status.COMMITTED
+    assert not scenario.list_messages(Delta, receiver="e")

@@ -79,15 +79,19 @@ def _list_derived_cells(cells: list[Cell], catalog: Catalog) -> Iterator[Cell]:
 
 
 def find_selected_cells(putback: Putback, catalog: Catalog) -> frozenset[Cell]:
-    """Return the columns that each INSERT of `putback` into their table fills with data from its tables.
+    """Return the columns that each INSERT of `putback` into their table selects together with a claimed row.
 
-    A default, a constant or a function of the incoming row may stand in for a value of another share.
+    Any other value, such as a constant or a looked-up default, may stand in for that of another share.
     """
+    writes = _list_writes(Putback("", on_insert=putback.on_insert), catalog)
+    claimed_tables = {table for table, columns in writes if {INSERTION, DELETION}.isdisjoint(columns)}
     names: dict[str, set[str]] = {}
     for statement in putback.list_statements():
         if isinstance(tree := parse_statement(statement.sql, catalog.dialect), exp.Insert):
             table = get_table_name(get_target(tree), catalog)
-            selected = _find_selected_columns(tree, catalog.tables.get(table))
+            sources = tree.expression.find_all(exp.Table) if tree.expression else ()
+            has_claim = any(get_table_name(each, catalog) in claimed_tables - {table} for each in sources)
+            selected = _find_selected_columns(tree, catalog.tables.get(table)) if has_claim else set()
             names[table] = names.get(table, selected) & selected
     return frozenset((table, name) for table in names for name in names[table])
 
