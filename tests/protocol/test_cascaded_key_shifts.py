@@ -84,13 +84,13 @@ def test_child_is_deleted_or_moved_after_a_cascade(sql, setup, tables, amends, r
     """The outcome depends on whether the two groups' deltas share a trial. Each must leave the right rows."""
     schema = SCHEMA.format(on_delete="CASCADE") + "DELETE FROM leg WHERE id + n > 2;" + setup
 
-    statuses = {
+    statuses = [
         assert_peers_agree(sql, schema, tables, amends, may_reject=True, seed=seed) for seed in range(12)
-    }
+    ]
 
     if amends and sql.startswith(SHIFT.format(1)):
         request.applymarker(pytest.mark.xfail(strict=True, reason="An amended shift is always rejected"))
-    assert Status.COMMITTED in statuses
+    assert statuses.count(Status.COMMITTED) >= (1 if "DELETE" in sql else 6)
 
 
 @pytest.mark.xfail(strict=True, reason="The origin refuses the child's move that the parent's group causes")

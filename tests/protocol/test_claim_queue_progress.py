@@ -1,5 +1,7 @@
 """No vote deadline expires in a queue of ordered claims that advances without a fault."""
 
+import pytest
+
 from dejima.config.model import Settings, Share
 from dejima.model.transactions import Status
 from dejima.verification.simulation.network import Conditions
@@ -9,10 +11,11 @@ from tests.protocol.scenarios import SqlAction, create_rule_scenario
 from tests.protocol.test_ordered_claims import ALL_RIDES, CLAIM, RIDES, VEHICLES
 
 
-def test_backlog_at_a_slow_dispatcher_needs_no_vote_timeout():
+@pytest.mark.parametrize("has_queues", [True, False])
+def test_backlog_at_a_slow_dispatcher_needs_no_vote_timeout(has_queues):
     views = {name: f"{ALL_RIDES} WHERE value = {index}" for index, name in enumerate("abc")}
     scenario = create_rule_scenario(
-        Settings(coalescing=False),
+        Settings(coalescing=False, contention_queues=has_queues),
         options={"write_trace": None},
         d=(RIDES + VEHICLES, *(Share(name, "entry", view, CLAIM) for name, view in views.items())),
         **{name: (RIDES, Share(name, "entry", view)) for name, view in views.items()},
