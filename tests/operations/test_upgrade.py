@@ -25,7 +25,7 @@ RETURNING_INCREMENT = INCREMENT.format("1 RETURNING value")
 MIGRATION = """ALTER TABLE note ADD COLUMN author TEXT DEFAULT 'x';
 INSERT INTO note (id, body) SELECT -1, 'migrated' FROM item WHERE value = 1"""
 SELECT_VALUES = "SELECT value FROM item WHERE id <= 3 ORDER BY id"
-FIRST_CURSORS = {"befe0ab": r"1", "683fc72": r"1\.[0-9a-f]+"}
+FIRST_CURSORS = {"befe0ab": r"1", "683fc72": r"1\.[0-9a-f]+", "b4dd146": r"1\.[0-9a-f]+"}
 """By release, the pattern of the cursor at position 1."""
 
 
@@ -85,7 +85,8 @@ class ReleaseData:
         else:
             run_release("peer", "backup", directory, "a", self.backup)
         self.cursor = read_feed(cluster, 0, 1)[0].cursor
-        assert re.fullmatch(FIRST_CURSORS[request.node.callspec.params["run_release"]], self.cursor)
+        self._release = request.node.callspec.params["run_release"]
+        assert re.fullmatch(FIRST_CURSORS[self._release], self.cursor)
         (directory / "peers/a/migration.sql").write_text(MIGRATION)
         run_release("reconfigure", directory)
         for note_id in range(3):  # The log gets a second segment.
@@ -105,8 +106,9 @@ class ReleaseData:
             (-1, 8, "x"),
             *((note_id, 200_000, "x") for note_id in range(3)),
         ]
-        changes = [event.changes[0] for event in read_feed(cluster, self.cursor, 5, node)]
-        assert [change.table for change in changes] == ["note"] * 3 + ["item"] * 2
+        note_count = 4 if self._release == "b4dd146" else 3  # It has an event for the row of `MIGRATION`.
+        changes = [event.changes[0] for event in read_feed(cluster, self.cursor, note_count + 2, node)]
+        assert [change.table for change in changes] == ["note"] * note_count + ["item"] * 2
 
 
 @pytest.mark.parametrize(
@@ -117,6 +119,8 @@ class ReleaseData:
         ("befe0ab", "sqlite", "single_log"),
         ("683fc72", "sqlite", None),
         ("683fc72", "postgresql", None),
+        ("b4dd146", "sqlite", None),
+        ("b4dd146", "postgresql", None),
     ],
     indirect=["run_release"],
 )
@@ -158,7 +162,7 @@ def test_mirror_of_the_release_replays_its_migration(run_release, request):
     data.check_replica()
 
 
-@pytest.mark.parametrize("run_release", ["683fc72"], indirect=True)  # The earlier release has no standbys.
+@pytest.mark.parametrize("run_release", ["683fc72", "b4dd146"], indirect=True)  # befe0ab has no standbys.
 @pytest.mark.parametrize("database", ["sqlite", "postgresql"])
 def test_standbys_of_the_release_take_over_after_a_kill(run_release, request, database):
     alliance = create_note_alliance("ab")
