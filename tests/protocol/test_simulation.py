@@ -2,14 +2,16 @@ import os
 import subprocess
 import sys
 from collections import Counter
+from contextlib import closing
 
 import pytest
 
 from dejima.protocol.consensus.vouching import HEARTBEAT_SECONDS
-from dejima.verification.simulation.run import run_seed
+from dejima.verification.simulation.run import Run, run_seed
 from dejima.verification.simulation.scale import measure_alliance
 
 QUICK_SEEDS = range(30)
+POWER_LOSS_SEEDS = range(34, 39)
 ONCE_FAILED_SEEDS = [
     *(127, 181, 246, 364, 370, 1409, 1730, 2210, 2542, 2894, 3299, 7371),
     *(11373, 15369, 15545, 19420, 21974, 28859, 31274, 41393, 53240, 56308, 56333, 59728),
@@ -40,6 +42,16 @@ REQUIRED_COVERAGE = [
 ]
 
 
+class PowerLossRun(Run):
+    """Each peer also crashes with an unsynced commit, which the random faults cause in few seeds."""
+
+    def _run_traffic(self):
+        for peer in self.cluster.list_peer_processes():
+            peer.database.track_unsynced_commits()
+            peer.crash_point = "after_apply"
+        self._run_traffic_under_faults()
+
+
 def run_command(*arguments, hash_seed=0):
     command = [sys.executable, "-m", "dejima", "simulate", *arguments]
     return subprocess.check_output(command, text=True, env=os.environ | {"PYTHONHASHSEED": str(hash_seed)})
@@ -50,6 +62,10 @@ def test_quick_seeds_pass_and_reach_every_mechanism():
     for seed in QUICK_SEEDS:
         print("seed", seed)
         counts += run_seed(seed)
+    for seed in POWER_LOSS_SEEDS:
+        print("seed with power losses", seed)
+        with closing(PowerLossRun(seed, None)) as run:
+            counts += run.execute_phases()
     assert [name for name in REQUIRED_COVERAGE if not counts[name]] == []
 
 
