@@ -4,7 +4,7 @@ import pytest
 from msgspec import msgpack
 
 from dejima.config.model import RejectRule
-from dejima.engine.interface import Step
+from dejima.engine.interface import Step, TrialRequest
 from dejima.model.changes import EXCLUSIVE
 from dejima.model.transactions import Statement, Status
 from tests.support.members import build_step, define_share, have_conflict
@@ -54,6 +54,16 @@ def test_trial_reports_changes_and_only_apply_stores_them(open_member):
 )
 def test_view_change_follows_filter_and_key(open_member, sql, expected):
     assert open_member(SCHEMA, define_cabs()).commit_statements(sql).changes.get("pool", []) == expected
+
+
+def test_trial_without_steps_has_no_results(open_member):
+    """A receiver runs one if it holds back all changes of a batch, because their sender is no writer."""
+    member = open_member(SCHEMA, define_cabs())
+    base = member.run_statements(INCREMENT).operations
+
+    assert member.run_steps([]).steps == member.run_steps([], base).steps == []
+    empty, other = member.database.run_trials([TrialRequest([]), TrialRequest([build_step(INCREMENT)])])
+    assert (empty.steps, other.steps[0].changes) == ([], {"pool": [FARE_CHANGE]})
 
 
 def test_refused_steps_and_probes_are_undone_and_later_steps_run(open_member):

@@ -136,6 +136,7 @@ class SkippedRows(Struct, frozen=True, gc=False):
 
 class TrialRequest(Struct, gc=False):
     steps: Sequence[Step]
+    """Empty if no step of a batch has an input at this peer."""
     base: Sequence[Any] = ()
     """Uncommitted operations of pipelined predecessors. None of them is applied while the trial runs."""
     excluded_keys: Collection[LockKey] = ()

@@ -194,7 +194,7 @@ class RequestRunner:
             self._wait_for_other_claims([request])
         try:
             self._backend.begin_trial(request.base)
-            if request.steps[0].is_partial:
+            if request.steps and request.steps[0].is_partial:
                 self._backend.get_runner().extend_timeout()
             if not (plans and any(plans)):
                 return Trial(self._scheduler.run_steps(request.steps, ends_trial=True), locks)
