@@ -7,11 +7,12 @@ The owner withholds by group, so a second table in the origin's group kept the w
 the `Proceed` sent the row to a third member. The owner now always sends the origin's own changes, which its group already knows.
 
 **A refusal stopped the later steps.** A member that refuses a step forwards none of the steps behind it. The coordinator released the waiting
-peer before it acted on the refusal, because a refusal is provisional. Coalesced writes and turns had this fault too. Such a batch now aborts without
-a `Proceed`, its refused steps run alone, and the others are retried.
+peer before it acted on the refusal, because a refusal is provisional. Coalesced writes and turns had this fault too. If a peer withholds a step behind a refused
+one, the batch now aborts without a `Proceed`, its refused steps run alone, and the others are retried.
 
 | Alternative | Verdict |
 |---|---|
+| Abort whenever one peer waits and another refuses | The first fix. A fleet refuses the claim of a vehicle until it gets the withheld cancellation that returns it. At 35 claims/s in one zone, over 200 batches aborted in 45 s and the zone did not recover. With `Vote.last_withheld_step`, 3 did in 14 s, and it recovered in 5 s. |
 | Treat the refusal as final, or retry the step as a probe | It may depend on the withheld change. The first is a false rejection, and the second never ends, because the probe is accepted. |
 | A `Proceed` for the steps up to the refused one | It keeps the batch, but needs a release for each withdrawn refusal, and new state at every peer. |
 

@@ -16,7 +16,7 @@ from dejima.config.model import (
     SharedTable,
 )
 from dejima.model.transactions import Status
-from dejima.protocol.messages import Delta
+from dejima.protocol.messages import Delta, Proceed
 from dejima.verification.simulation.database import ReusableDatabase
 from dejima.verification.simulation.network import Conditions
 from tests.protocol.scenarios import Scenario, SqlAction
@@ -112,4 +112,17 @@ def test_refusal_in_a_turn_releases_no_row_of_a_later_step():
     statuses = list(map(scenario.wait_for_status, bookings))
     assert statuses == [Status.COMMITTED] * 2 + [Status.REJECTED] + [Status.COMMITTED] * 2
     assert any(delta.header.batch and delta.header.batch.host for delta in scenario.list_messages(Delta))
+    assert list_leaked_rows(scenario) == []
+
+
+def test_refusal_after_the_last_withheld_step_keeps_the_batch():
+    scenario = create_scenario(["dx"], book_sql=None)
+    assert scenario.wait_for_status(book_ride(scenario, 0)) is Status.COMMITTED
+    scenario.wait_until_idle()
+    bookings = [book_ride(scenario, ride_id) for ride_id in (1, 2, 3, 4, REJECTED_RIDE)]
+    list(map(scenario.wait_for_status, bookings))
+
+    first_delta = scenario.list_messages(Delta)[0]
+    assert len(first_delta.steps) == len(bookings)
+    assert scenario.list_messages(Proceed, number=first_delta.header.number)
     assert list_leaked_rows(scenario) == []

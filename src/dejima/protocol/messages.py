@@ -184,6 +184,8 @@ class Vote(_Message, tag=2):
     """That of the sender's `Header`."""
     steps: tuple[int, ...] = ()
     """Of transferred writes, those that the sender takes part in."""
+    last_withheld_step: int = 0
+    """Of a `WAITING` vote, the highest index of a step with changes that the sender withholds or defers."""
 
 
 class Decision(_Message, tag=3):

@@ -195,7 +195,7 @@ class CoordinatorState:
         )
 
     def list_unsettled_steps(self) -> tuple[int, ...]:
-        """Return the steps of a batch for which a peer has stopped forwarding others, while a peer waits.
+        """Return the steps of a batch for which a peer does not forward a later step that one withholds.
 
         The changes that it does not forward may hide what the waiting peer withholds.
         """
@@ -207,7 +207,8 @@ class CoordinatorState:
             return tuple(execution.results)
         refused = filter(participation.cascade.is_step_shared, self.collect_refusals().keys() - batch.probes)
         steps = tuple(sorted(refused))
-        return steps if steps and steps[0] < max(execution.results) else ()
+        waiting = (vote for vote in self.votes.values() if vote.vote_type is VoteType.WAITING)
+        return steps if steps and any(vote.last_withheld_step > steps[0] for vote in waiting) else ()
 
     def is_blocked(self) -> bool:
         """Return whether the attempt may be in a deadlock. Any other is about to finish."""

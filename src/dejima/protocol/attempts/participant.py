@@ -196,6 +196,7 @@ class Participant:
             vote.refusals, vote.awaited_peers = execution.refusals or None, execution.awaited_peers
             vote.completing_peers = execution.completing_peers
             vote.pending_receivers = execution.pending_receivers
+            vote.last_withheld_step = execution.last_withheld_step
         elif participation.failure is not None and participation.failure.refusal is not None:
             vote.refusals, vote.failed_steps = {0: participation.failure.refusal}, participation.failure.steps
         if vote.refusals and coordinator != self._roster.name:

@@ -65,6 +65,7 @@ class Execution(Struct, gc=False):
     configuration: bytes = b""
     """What a switch commits in place of operations."""
     completing_peers: tuple[str, ...] | None = None
+    last_withheld_step: int = 0
     pending_receivers: tuple[str, ...] = ()
     stored_results: tuple[tuple[str, bytes], ...] = ()
     """What a switch adds to `Commit.results`."""

@@ -128,6 +128,9 @@ class Propagator:
             execution.completing_peers = completing_peers
         if released is not results and not participation.cascade.is_propagated(results):
             execution.vote_type = VoteType.WAITING
+            execution.last_withheld_step = max(
+                index for index in results if not participation.cascade.is_propagated({index: results[index]})
+            )
             states = (
                 self._groups.states[each] for each in participation.cascade.iterate_untold_groups(results)
             )
