@@ -170,6 +170,8 @@ class ClaimRunner(Generic[T]):
             )
         )
         has_joined_rows = plan.unclaimed_plan.count_table_locks() > plan.claimed_plan.count_table_locks()
+        self._empty_claim_plan = plan.claimed_plan if has_joined_rows else plan.unclaimed_plan
+        """`claimed_plan` locks a key that the condition names, even if the claim has skipped that row."""
         self._needs_key_query = has_joined_rows or not claim.is_written
         """Otherwise the statement's row operations reveal the claimed keys."""
         self._range_parameters = [get_parameter_key(node) for node in claim.select.find_all(exp.Placeholder)]
@@ -288,7 +290,8 @@ class ClaimRunner(Generic[T]):
             values = {
                 format_key_parameter(name): [row[index] for row in rows] for index, name in enumerate(columns)
             }
-            self._plan.claimed_plan.add_locks(parameters | values, locks)
+            read_plan = self._plan.claimed_plan if keys else self._empty_claim_plan
+            read_plan.add_locks(parameters | values, locks)
             parameters |= bind_filter([("", *row) for row in rows], True)
             return self._run_statement(self._get_statement(None, _NO_GROUPS), parameters), keys
         start = len(backend.operations)
