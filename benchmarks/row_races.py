@@ -17,6 +17,7 @@ from tests.protocol.scenarios import SqlAction, create_rule_scenario
 
 APPS, HUB = "abcdefgh", "z"
 INCREMENT_SQL = "UPDATE entry SET value = value + 1 WHERE id = :id"
+PRIVATE_INCREMENT_SQL = "UPDATE entry SET private_value = private_value + 1 WHERE id = :id"
 READ_SQL = "SELECT value FROM entry WHERE id = :id"
 PATTERNS = {
     "autocommit": [INCREMENT_SQL],
@@ -38,8 +39,10 @@ class RaceResult:
 
 
 def create_star(row_count, seed=0):
-    rows = "".join(f"INSERT INTO entry VALUES ({index}, 0);" for index in range(row_count))
-    schema = f"CREATE TABLE entry (id INTEGER PRIMARY KEY, value INTEGER); {rows}"
+    rows = "".join(f"INSERT INTO entry VALUES ({index}, 0, 0);" for index in range(row_count))
+    schema = (
+        f"CREATE TABLE entry (id INTEGER PRIMARY KEY, value INTEGER, private_value INTEGER DEFAULT 0); {rows}"
+    )
     shares = {app: Share(app, "entry", "SELECT id, value FROM entry") for app in APPS}
     peers = {app: (schema, share) for app, share in shares.items()} | {HUB: (schema, *shares.values())}
     scenario = create_rule_scenario(options={"write_trace": None, "seed": seed}, **peers)

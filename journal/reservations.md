@@ -43,8 +43,38 @@ Real processes on PostgreSQL with workers, loopback, two members, single runs of
 | 100/s, one row, half of them autocommit | 102; 159; 68/230 | 96; 43; 42/381 |
 | 100/s, three rows and a private one | 96; 165; 37/159 | 99; 13; 19/99 |
 
-The p99 did not improve in two of the cases. Autocommit writes sustain 500/s on that row, so the gap is still 5.7x. What stands in the way is one
+Two of those p99 values are worse, but each is the third to fifth slowest request of one run. Three alternating runs of 10 s, with 16 warmed
+connections per member and the same arrivals for both versions, do not repeat that:
+
+| Offered | Version | p50 in ms | p99 in ms | 40001s |
+|---|---|---|---|---|
+| 50/s, one row | b4dd146 | 21, 165, 171 | 163, 1,135, 977 | 201, 381, 372 |
+| | With reservations | 16, 17, 17 | 74, 101, 60 | 3, 4, 2 |
+| 100/s, half of them autocommit | b4dd146 | 232, 245, 103 | 889, 962, 439 | 548, 530, 534 |
+| | With reservations | 44, 39, 32 | 265, 191, 208 | 113, 91, 96 |
+
+The other cores were busy, and both rates are near the limit of b4dd146, hence its spread. The comparison includes every other change since then.
+
+Autocommit writes sustain 500/s on that row, so the gap is still 5.7x. What stands in the way is one
 decision per commit: 11.5 ms here for the session's three round trips, the cascade, the witnesses and the apply.
+
+## Model and faults
+
+[reservations.pml](../model/reservations.pml) was written after the code. It finds no deadlock, and each of its ten mutants has a counterexample.
+
+Real peers in a chain of three ran on SQLite, and on PostgreSQL with workers, at protocol levels 3 and 4. Holders idled, disconnected and were killed.
+Both members that could be the host were paused and killed, and at level 4 also cut off in one or both directions. Two rows were taken in opposite
+orders. In 4,325 recorded commits no increment was lost, no read was stale, and no private marker left its member. The finds were all delays:
+
+| Find | Change | Effect |
+|---|---|---|
+| A write of only a private column waited for other members' sessions, one rotation per write | After one such wait of over 200 ms, the member stops using the queue until its next conflict | One of eight apps, in 6 s of virtual time: 64 commits before, 1,746 after. The others have 34 to 37 each in both. |
+| On SQLite, `SKIP LOCKED` waited for the reservation | A claim requests none, as on PostgreSQL | No wait, instead of 1.07 s behind an idle holder |
+| On SQLite, `WHERE id = 1 FOR UPDATE SKIP LOCKED` waited for a local holder, also without a queue | A claim that returns nothing does not lock the key in its condition | No row at once, instead of 40001 after 5 s |
+| An idle holder delays the other members' sessions by 1.4 s, against 0.3 s at level 3 | None: a client that computes for up to a second can now commit | |
+
+The first find could also be treated by passing the grant to the member's next session after a local commit. A single client would still wait one
+rotation per write, because none of its sessions is waiting at that moment.
 
 ## Wrong guesses
 

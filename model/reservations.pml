@@ -7,7 +7,8 @@
  * Progress: every write commits or aborts, without the limits on holding a reservation or waiting for a lock.
  *
  * A write's index is its rank, and the lower one is older. Any lock may lack a queue, and the host grants in any
- * order. A fault is a lost or duplicated message, a restart of a peer or of the host, or a permanent host failure.
+ * order. A fault is a lost or duplicated message, a restart of a peer or of the host, a permanent host failure,
+ * or a session that stops waiting for its grant, as after `lock_timeout` or the suspension of its queue.
  */
 #include "common.pml"
 
@@ -47,6 +48,8 @@ bool is_host_down, has_host_failed;
 
 byte fault_count;
 hidden byte loop_index;
+
+#define MAY_FAIL (fault_count < MAX_FAULTS)
 
 #define ANY_WRITE(condition, argument) \
     (condition(0, argument) || condition(1, argument) || condition(WRITE_COUNT - 1, argument))
@@ -165,6 +168,7 @@ end:
 #ifndef AWAIT_GRANT_WHILE_BLOCKING
     :: d_step { self.phase == AWAITING_GRANT && ANY_WRITE(WAITS_FOR, _pid) -> self.phase = LOCKING }
 #endif
+    :: d_step { self.phase == AWAITING_GRANT && MAY_FAIL -> fault_count++; self.phase = LOCKING }
 #ifndef AWAIT_FAILED_HOST
     :: d_step { self.phase == AWAITING_GRANT && is_host_down -> self.phase = LOCKING }
 #endif
@@ -217,7 +221,6 @@ end:
 #define ID (_pid - WRITE_COUNT)
 #define IS_IN_FLIGHT CONTAINS(request_messages | grant_messages | end_messages, ID)
 #define IS_AWAITED (open_requests[SLOT_OF(ID)] == ID && ANY_WRITE(AWAITS_GRANT, SLOT_OF(ID)))
-#define MAY_FAIL (fault_count < MAX_FAULTS)
 #ifdef END_ANY_GRANT_OF_SENDER
 #define ENDS_GRANT (holders[ROW_OF(ID)] != NONE && SLOT_OF(holders[ROW_OF(ID)]) == SLOT_OF(ID))
 #else

@@ -2,7 +2,15 @@
 
 import pytest
 
-from benchmarks.row_races import APPS, HUB, INCREMENT_SQL, READ_SQL, create_star, run_race
+from benchmarks.row_races import (
+    APPS,
+    HUB,
+    INCREMENT_SQL,
+    PRIVATE_INCREMENT_SQL,
+    READ_SQL,
+    create_star,
+    run_race,
+)
 from dejima.model.transactions import Statement, Status
 from dejima.protocol.reservation_messages import (
     ReservationEnd,
@@ -224,3 +232,52 @@ def test_repeated_idempotency_key_passes_the_reservation_on():
     lock_row(scenario, "h")
 
     assert scenario.cluster.scheduler.now - start_time < 0.02
+
+
+@pytest.mark.parametrize("condition", ["id = :id", "id <= :id"])
+@pytest.mark.parametrize(("app", "row_count"), [("a", 0), ("b", 1)])
+def test_skip_locked_waits_for_neither_a_lock_nor_a_reservation(condition, app, row_count):
+    scenario, _ = run_contended_race()
+    lock_row(scenario, "a")
+    session = Session(scenario, app)
+    session.execute_statement(f"SELECT value FROM entry WHERE {condition} FOR UPDATE SKIP LOCKED", 0)
+    scenario.run_for(0.02)
+
+    assert [len(outcome.results[0].rows) for outcome in session.outcomes] == [row_count]
+
+
+def start_private_writes(scenario, app, session_count):
+    """Return the transactions of sessions that each lock row 0, write only its private column and commit."""
+    statements = [SqlAction(sql, {"id": 0}) for sql in (LOCK_SQL, PRIVATE_INCREMENT_SQL)]
+    transactions = [scenario.clients.create_transaction(app, statements) for _ in range(session_count)]
+    for transaction in transactions:
+        scenario.clients.start_session(transaction, None, 0.0002)
+    return transactions
+
+
+def test_private_writes_wait_for_the_idle_sessions_of_another_member_only_once():
+    scenario, _ = run_contended_race()
+    lock_row(scenario, "a")
+    transactions = start_private_writes(scenario, "b", 3)
+    scenario.run_for(0.02)
+    for _ in range(3):
+        Session(scenario, "a").execute_statement(LOCK_SQL, 0)
+    scenario.run_for(1.5)
+    transactions += start_private_writes(scenario, "b", 1)
+    scenario.run_for(0.1)
+
+    assert [transaction.status for transaction in transactions] == [Status.COMMITTED] * 4
+
+
+def test_member_with_private_writes_reserves_again_after_a_conflict():
+    scenario, _ = run_contended_race()
+    holder = lock_row(scenario, "a")
+    [transaction] = start_private_writes(scenario, "b", 1)
+    scenario.wait_until(lambda: transaction.status is Status.COMMITTED)
+    holder.close()
+    run_race(scenario, LOCKING_APPS, 1, 1, 0.5)
+    scenario.wait_until_idle()
+    result = run_race(scenario, LOCKING_APPS, 1, 1, 0.5)
+
+    assert result.commits.keys() == LOCKING_APPS.keys()
+    assert not result.failures

@@ -34,6 +34,8 @@ _CONFLICT_WINDOW_SECONDS = 2.0
 """A key gets a queue at its second conflict within this time."""
 _QUEUE_LIFETIME_SECONDS = 10.0
 """Counts from the last conflict, or the last wait for another member."""
+_MAX_LOCAL_WAIT_SECONDS = 0.2
+"""A write that waits longer for its reservation, and then needs no other member, suspends the queue."""
 _MAX_KEY_COUNT = 4096
 
 QueueName = tuple[str, int]
@@ -48,6 +50,8 @@ class _Queue:
     expiry_time: float = 0.0
     needs_notice: bool = False
     """A conflict suggests that another member does not know the queue."""
+    is_suspended: bool = False
+    """This peer's sessions request no reservation until their next conflict."""
     waiting: deque["Reservation"] = field(default_factory=deque)
     request_id: int = 0
     request_tick: int = 0
@@ -57,7 +61,10 @@ class _Queue:
 class Reservation:
     queue: _Queue
     owner: LockOwner
+    request_time: float
     is_waiting: bool = True
+    wait_seconds: float = 0.0
+    is_proposed: bool = False
     grant: ReservationGrant | None = None
     """Set while `owner` holds the reservation."""
     grant_tick: int = 0
@@ -100,15 +107,16 @@ class Reservations:
             queue = self._update_queue((self._roster.name, self._random.getrandbits(63)), repeated)
         if queue is not None:
             queue.needs_notice, queue.expiry_time = True, now + _QUEUE_LIFETIME_SECONDS
+            queue.is_suspended = False
 
     def request_reservation(self, owner: LockOwner, locks: LockSet) -> Reservation | None:
         """Queue `owner` if `locks` have a contended key that it lacks. The end of the wait wakes it."""
         if not self._queues_by_key:
             return None
         queue = self._find_queue(key for key in list_exclusive_keys(locks) if key not in owner.held_locks)
-        if queue is None:
+        if queue is None or queue.is_suspended:
             return None
-        queue.waiting.append(reservation := Reservation(queue, owner))
+        queue.waiting.append(reservation := Reservation(queue, owner, self._clock.now))
         if queue.request_id not in self._requesting:
             self._send_request(queue)
         self._outbox.counters["reservations"] += 1
@@ -117,8 +125,7 @@ class Reservations:
     def end_reservation(self, reservation: Reservation) -> None:
         """Leave the queue, or pass the grant on. Repeated calls change nothing."""
         if reservation.is_waiting:
-            reservation.is_waiting = False
-            reservation.queue.waiting.remove(reservation)
+            self._end_wait(reservation)
         elif (grant := reservation.grant) is not None:
             reservation.grant = None
             del self._granted[grant.request_id]
@@ -126,12 +133,18 @@ class Reservations:
 
     def handle_proposal(self, reservation: Reservation, number: int, participants: Iterable[str]) -> None:
         """Attempt `number` holds its locks everywhere, so the next session can wait for those instead."""
-        queue, grant = reservation.queue, reservation.grant
+        queue, grant, reservation.is_proposed = reservation.queue, reservation.grant, True
         if queue.needs_notice or (grant is not None and grant.is_contended):
             queue.needs_notice = False
             for peer in participants:
                 self._outbox.send(peer, ReservationNotice(number, *queue.name))
         self.end_reservation(reservation)
+
+    def handle_commit(self, reservation: Reservation) -> None:
+        """The session has committed writes. Local ones must not depend on other members' slow clients."""
+        if not reservation.is_proposed and reservation.wait_seconds > _MAX_LOCAL_WAIT_SECONDS:
+            reservation.queue.is_suspended = True
+            self._wake_all_sessions(reservation.queue)
 
     def handle_notice(self, sender: str, notice: ReservationNotice) -> None:
         participation = self._attempts.participations.get((sender, notice.number))
@@ -178,10 +191,17 @@ class Reservations:
         self._outbox.send(queue.name[0], ReservationRequest(queue.name[1], queue.request_id))
 
     def _wake_first_session(self, queue: _Queue) -> Reservation:
-        reservation = queue.waiting.popleft()
-        reservation.is_waiting = False
+        self._end_wait(reservation := queue.waiting[0])
         self._locks.woken.append(reservation.owner)
         return reservation
+
+    def _wake_all_sessions(self, queue: _Queue) -> None:
+        while queue.waiting:
+            self._wake_first_session(queue)
+
+    def _end_wait(self, reservation: Reservation) -> None:
+        reservation.queue.waiting.remove(reservation)
+        reservation.is_waiting, reservation.wait_seconds = False, self._clock.now - reservation.request_time
 
     def _handle_tick(self) -> None:
         tick, slack_ticks = self._clock.tick, self._clock.slack_ticks
@@ -194,8 +214,7 @@ class Reservations:
                 del self._requesting[request_id]
             elif age_ticks >= PROBE_TICKS + slack_ticks and self._detector.is_suspected(host):
                 queue.expiry_time = 0.0
-                while queue.waiting:
-                    self._wake_first_session(queue)
+                self._wake_all_sessions(queue)
             elif age_ticks > 0 and age_ticks % RESEND_TICKS == 0:
                 self._outbox.send(host, ReservationRequest(queue_id, request_id))
 

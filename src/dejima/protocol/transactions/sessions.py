@@ -158,7 +158,7 @@ class Sessions:
         if captured.connection_id is not None or len(captured.operations) > self._roster.max_inline_rows:
             transaction.may_queue, transaction.max_step_count = False, 1
         transaction.has_inherited_age = session.inherited_age is not None
-        transaction.on_end = partial(self._handle_end, session, session.held_locks)
+        transaction.on_end = partial(self._handle_end, session, session.held_locks, bool(captured.operations))
         if session.reservation is not None:
             transaction.on_proposal = partial(self._reservations.handle_proposal, session.reservation)
             transaction.may_queue, transaction.max_step_count = False, 1
@@ -169,7 +169,11 @@ class Sessions:
         )
         self._clients.submit_transaction(transaction, timeout_seconds, reply, refusal)
 
-    def _handle_end(self, session: Session, locks: LockSet, outcome: Outcome | None) -> None:
+    def _handle_end(
+        self, session: Session, locks: LockSet, has_writes: bool, outcome: Outcome | None
+    ) -> None:
+        if session.reservation and has_writes and outcome is not None and outcome.status is Status.COMMITTED:
+            self._reservations.handle_commit(session.reservation)
         self._end_reservation(session)
         is_conflict = outcome is not None and outcome.error == self._conflict.error
         self._end_age(session, locks if is_conflict else {})
@@ -233,7 +237,7 @@ class Sessions:
     def _prepare_locks(self, session: Session, locks: LockSet, *, may_wait: bool) -> bool:
         """Return whether `session` may request `locks` now. If not, it is woken when it has its reservation.
 
-        `may_wait` is False for a statement whose snapshot would be stale after that wait.
+        `may_wait` is False for SKIP LOCKED, and for a statement whose snapshot would be stale after the wait.
         """
         if session.awaited_locks is None:
             if session.inherited_age is None and (age := self._ages.take_age(session.rank[0], locks)):
@@ -265,7 +269,7 @@ class Sessions:
                 [step], session.operations, self._locks.written_keys, session.rank[2], session.held_locks
             )
             wait: Wait | None = Wait.RESUME
-            if self._prepare_locks(session, trial.locks, may_wait=True):
+            if self._prepare_locks(session, trial.locks, may_wait=not trial.claimed_keys):
                 wait = runner.lock_trial(session, trial, runner.is_stale(session, trial))
             if wait is None:
                 break
