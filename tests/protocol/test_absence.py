@@ -309,3 +309,12 @@ def test_status_follows_a_member_outside_the_groups_of_the_origin():
     scenario.nodes["f"].start()
     scenario.run_for(1)
     assert scenario.nodes["a"].get_status().unreachable_nodes == []
+
+
+def test_status_omits_an_evicted_member_whose_probe_is_still_open():
+    scenario = create_scenario(ANY_VEHICLE)
+    evict_member(scenario, "f")
+    scenario.nodes["d"].call_node(lambda node, now: node.handle_unreachable("f", now))
+    scenario.run_for(0.01)
+
+    assert scenario.nodes["d"].get_status().unreachable_nodes == []

@@ -86,7 +86,7 @@ class FailureDetector:
 
     def list_unreachable(self) -> list[str]:
         """Return the nodes of the alliance that have not answered since they were found unreachable."""
-        return sorted(self.unreachable.keys() | (self.unprobed & self._list_nodes()))
+        return sorted((self.unreachable.keys() | self.unprobed) & self._list_nodes())
 
     def list_silent(self) -> list[str]:
         """Return the nodes that have long owed a pong, but are not unreachable yet."""
