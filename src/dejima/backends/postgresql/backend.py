@@ -11,14 +11,7 @@ from msgspec import json
 from dejima.backends.postgresql.apply.sequences import SEQUENCE_TABLE
 from dejima.backends.postgresql.apply.store import PostgresqlStore
 from dejima.backends.postgresql.catalog.schema import MemberSchema
-from dejima.backends.postgresql.connection import Command, Connection
-from dejima.backends.postgresql.errors import (
-    LOCK_NOT_AVAILABLE,
-    UNDEFINED_TABLE,
-    ServerError,
-    build_busy_error,
-    translate_error,
-)
+from dejima.backends.postgresql.errors import UNDEFINED_TABLE, ServerError, build_busy_error, translate_error
 from dejima.backends.postgresql.input_limit import OversizedRowError, OversizedStatements
 from dejima.backends.postgresql.plan_choice import PlanChooser
 from dejima.backends.postgresql.reader import PostgresqlReader
@@ -38,7 +31,6 @@ from dejima.backends.postgresql.trials.runner import TrialRunner
 from dejima.backends.postgresql.trials.set_statements import build_set_query
 from dejima.backends.postgresql.trials.state import TrialState
 from dejima.backends.postgresql.values import check_shared_type, describe_parameter
-from dejima.engine import waiting
 from dejima.engine.backend import Operation, PlannedCall, ViewWrite
 from dejima.engine.chunks.encoding import ChunkList
 from dejima.engine.chunks.memory import MemoryBudget
@@ -47,8 +39,6 @@ from dejima.engine.refusals import StepError, build_view_write_error, collect_re
 from dejima.errors import StorageError
 from dejima.model.changes import Row
 from dejima.model.transactions import StatementResult, Status
-
-_MAX_DESCRIBE_RETRY_COUNT = 4
 
 _current_state: ContextVar[TrialState | None] = ContextVar("trial_state", default=None)
 _current_spill: ContextVar[Spill | None] = ContextVar("spill", default=None)
@@ -120,7 +110,7 @@ class PostgresqlBackend:
 
     def define_shared_table(self, name: str, columns: dict[str, Any], select_sql: str) -> list[int]:
         with _translate_errors(), self._pool.use_connection() as connection:
-            type_oids = self._describe_query(connection, build_query(select_sql)).type_oids
+            type_oids = describe_query(connection, build_query(select_sql)).type_oids
             time_zone = (connection.libpq.parameter_status(b"TimeZone") or b"").decode()
             for (column, column_type), type_oid in zip(columns.items(), type_oids, strict=True):
                 check_shared_type(column, column_type, type_oid, time_zone)
@@ -137,22 +127,11 @@ class PostgresqlBackend:
         self.store.sequences.observe_sql(sql)
         if _current_state.get() is None:  # In a trial, its execution follows at once.
             with _translate_errors(), self._pool.use_connection() as connection:
-                self._describe_query(connection, query)
+                describe_query(connection, query)
         return query
 
     def declare_query(self, prepared: Query, read_tables: frozenset[str]) -> None:
         prepared.read_tables = read_tables
-
-    def _describe_query(self, connection: Connection, query: Query) -> Command:
-        """Outlast a brief lock, which would otherwise make a valid rule a configuration error."""
-        for _ in range(_MAX_DESCRIBE_RETRY_COUNT):
-            try:
-                return describe_query(connection, query)
-            except ServerError as error:
-                if error.sqlstate != LOCK_NOT_AVAILABLE:
-                    raise
-                waiting.sleep(0.05)
-        return describe_query(connection, query)
 
     def prepare_client_statement(self, sql: str) -> Query:
         check_client_sql(sql, self._schema.system_functions)

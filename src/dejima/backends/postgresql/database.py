@@ -86,7 +86,8 @@ class PostgresqlDatabase(Engine):
         self.backend = PostgresqlBackend(url, config.name, schema, self.store, self.pool)
         with ExitStack() as cleanup:
             cleanup.callback(self.pool.close_unused_runners)
-            super().__init__(self.backend, alliance, config)
+            with self.pool.disable_timeouts():
+                super().__init__(self.backend, alliance, config)
             cleanup.pop_all()
         self.needs_sync = connection.fetch_rows("SELECT current_setting('synchronous_commit')") == [("off",)]
         self._has_absent_member_readers = absent_members.has_absent_member_readers(connection)

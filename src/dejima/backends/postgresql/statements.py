@@ -102,9 +102,12 @@ def build_shared_view_sql(name: str, columns: Iterable[str], select_sql: str) ->
     )
 
 
-def create_shared_view(connection: Connection, name: str, columns: Iterable[str], select_sql: str) -> None:
+def create_shared_view(
+    connection: Connection, name: str, columns: Iterable[str], select_sql: str, *, has_timeout: bool = True
+) -> None:
     definitions = build_shared_view_sql(name, columns, select_sql)
-    statements = "BEGIN READ WRITE", "SET LOCAL lock_timeout = '1s'", *definitions, "COMMIT"
+    timeout = "1s" if has_timeout else "0"
+    statements = "BEGIN READ WRITE", f"SET LOCAL lock_timeout = '{timeout}'", *definitions, "COMMIT"
     try:
         connection.queue += map(build_call, statements)
         connection.execute_queue()

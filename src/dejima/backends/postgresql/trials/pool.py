@@ -24,6 +24,7 @@ from dejima.errors import DatabaseUnavailableError, StorageError
 
 MAX_CONNECTION_COUNT = 4
 _LOCK_SQL_CACHE_SIZE = 256
+_DISABLED_TIMEOUTS = {"lock_timeout": "0", "statement_timeout": "0"}
 _PINNED_SETTINGS_SQL = (
     "SELECT name, current_setting(name) FROM unnest('{search_path,TimeZone}'::text[]) AS name"
 )
@@ -63,6 +64,7 @@ class RunnerPool:
         self._used_runners: set[TrialRunner] = set()
         self._last_released_runner: TrialRunner | None = None
         self._needs_views = False
+        self._has_timeouts = True
         self._view_type_oids: dict[str, list[int]] = {}
         self._pinned_settings: dict[str, str] = dict(store.connection.fetch_rows(_PINNED_SETTINGS_SQL))
         store.connection.change_settings(self._pinned_settings)
@@ -84,11 +86,23 @@ class RunnerPool:
             needs_confirmation=needs_confirmation,
         )
 
+    @contextmanager
+    def disable_timeouts(self) -> Iterator[None]:
+        """Let the compilation of the shares wait for locks. Unlike a trial, nothing repeats it.
+
+        The pool must have no runner yet.
+        """
+        self._has_timeouts = False
+        yield
+        self._has_timeouts, settings = True, build_trial_settings()
+        for runner in self.runners:
+            runner.connection.change_settings({name: settings[name] for name in _DISABLED_TIMEOUTS})
+
     def define_shared_view(
         self, name: str, columns: list[str], select_sql: str, type_oids: list[int]
     ) -> None:
         for runner in self.runners:
-            create_shared_view(runner.connection, name, columns, select_sql)
+            create_shared_view(runner.connection, name, columns, select_sql, has_timeout=self._has_timeouts)
         self.shared_views[name], self._view_type_oids[name] = (columns, select_sql), type_oids
 
     def declare_shared_view(
@@ -116,7 +130,7 @@ class RunnerPool:
             with ExitStack() as cleanup:
                 cleanup.callback(self.release_runner, runner)
                 for name, definition in self.shared_views.items():
-                    create_shared_view(runner.connection, name, *definition)
+                    create_shared_view(runner.connection, name, *definition, has_timeout=self._has_timeouts)
                 runner.lacks_views = False
                 cleanup.pop_all()
         return runner
@@ -213,7 +227,7 @@ class RunnerPool:
     def _open_runner(self) -> TrialRunner:
         settings = {**self._pinned_settings, **build_trial_settings(), **LOCK_HOLDER_SETTINGS}
         settings |= build_notify_settings(settings["search_path"], calls_notify=self._schema.calls_notify)
-        connection = Connection(self._url, settings)
+        connection = Connection(self._url, settings if self._has_timeouts else settings | _DISABLED_TIMEOUTS)
         with ExitStack() as cleanup:
             cleanup.callback(connection.close)
             check_writer_session(connection, self._store.session_key)
