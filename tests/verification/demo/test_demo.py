@@ -4,8 +4,12 @@ import shlex
 import signal
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import httpx
+
+from dejima.client import OverloadedError
+from dejima.verification.demo.bookings import BookingScenario
 
 COMMAND = [sys.executable, "-m", "dejima", "demo"]
 
@@ -20,6 +24,15 @@ def test_demo_verifies_and_exits_after_its_duration():
     assert "verified: 1 committed" in result.stdout
 
 
+def test_booking_that_times_out_on_a_slow_machine_is_repeated():
+    client = Mock(**{"execute_query.return_value.rows": []})
+    client.execute_statement.side_effect = [OverloadedError("timeout", "no decision"), None]
+    scenario = BookingScenario(dict.fromkeys(("app", "dispatcher", "red_cabs"), client), Mock())
+    next(scenario.generate_steps())()
+    scenario.recover_members()
+    assert (scenario.outcomes, scenario.unfinished_writes) == ({"committed": 1}, [])
+
+
 def test_demo_shows_each_case_accepts_its_curl_request_and_verifies_on_interrupt():
     with subprocess.Popen(COMMAND, stdout=subprocess.PIPE, text=True) as process:
         try:
@@ -31,7 +44,9 @@ def test_demo_shows_each_case_accepts_its_curl_request_and_verifies_on_interrupt
             read_line_containing(process, "around the cycle")
             read_line_containing(process, "rejected by red_cabs: vehicle is out of service")
             read_line_containing(process, "rejected by dispatcher: vehicle already has a rider")
-            assert "committed" in read_line_containing(process, "blue_taxis completes")
+            while "pending" in (line := read_line_containing(process, "blue_taxis completes")):
+                pass
+            assert "committed" in line
         finally:
             process.send_signal(signal.SIGINT)
             remaining_output = process.stdout.read()

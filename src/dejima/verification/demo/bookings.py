@@ -61,7 +61,7 @@ class BookingScenario:
     def __init__(self, clients: Mapping[str, Client], console: Console) -> None:
         self.outcomes: Counter[str] = Counter()
         self.unfinished_writes: list[Write] = []
-        """Those whose outcome is unknown, and the completions that an absent member has delayed."""
+        """Those that are pending or have timed out, and the completions that an absent member has delayed."""
         self._clients = clients
         self._console = console
         self._expected_members: dict[int, set[str]] = {}
@@ -94,12 +94,12 @@ class BookingScenario:
                 self.unfinished_writes.remove(write)
                 self._run_write(write)
 
-    def find_violations(self) -> Iterator[str]:
+    def find_violations(self, clients: Mapping[str, Client]) -> Iterator[str]:
         """Compare the members' base tables with the outcomes of this scenario's transactions."""
         for ride_id, expected in self._expected_members.items():
-            if (actual := set(self._read_copies(ride_id))) != expected:
+            if (actual := set(_read_copies(clients, ride_id))) != expected:
                 yield f"ride {ride_id} is stored at {sorted(actual)}, expected {sorted(expected)}"
-        [[total]] = self._clients["red_cabs"].execute_query("SELECT sum(total) FROM referral_count").rows
+        [[total]] = clients["red_cabs"].execute_query("SELECT sum(total) FROM referral_count").rows
         if (total or 0) != self._referral_count:
             yield f"red_cabs counted {total} referrals, expected {self._referral_count}"
 
@@ -130,7 +130,9 @@ class BookingScenario:
             write.idempotency_key = error.idempotency_key
             self.unfinished_writes.append(write)
             self._console.print(f"{label}: [yellow]pending[/], and will be repeated with the same key")
-        except (UnavailableError, OverloadedError) as error:
+        except OverloadedError:  # No member is absent, but the machine is slow.
+            self.unfinished_writes.append(write)
+        except UnavailableError as error:
             self.outcomes["unavailable"] += 1
             self.unfinished_writes += [] if is_booking else [write]
             if error.code in ABSENCE_CODES:
@@ -147,18 +149,21 @@ class BookingScenario:
         cycle = ", around the cycle dispatcher - red_cabs - blue_taxis" * (ride.seller != ride.operator)
         self._console.print(f"{label}: [green]committed[/] in {1000 * seconds:.0f} ms{cycle}")
         with suppress(UnavailableError, OverloadedError):
-            for member, row in self._read_copies(ride.ride_id, ride.get_members()).items():
+            for member, row in _read_copies(self._clients, ride.ride_id, ride.get_members()).items():
                 values = ", ".join(f"{column}={value!r}" for column, value in row.items())
                 self._console.print(
                     f"    {member:<11} {RIDE_TABLES[member][0]}({values})", style="dim", markup=False
                 )
 
-    def _read_copies(self, ride_id: int, peers: Container[str] = RIDE_TABLES) -> dict[str, dict[str, Any]]:
-        copies = {}
-        for peer, (table, key, columns) in RIDE_TABLES.items():
-            if peer in peers:
-                sql = f"SELECT {columns} FROM {table} WHERE {key} = :id"
-                result = self._clients[peer].execute_query(sql, {"id": ride_id})
-                for row in result.rows:
-                    copies[peer] = dict(zip(result.columns, row, strict=True))
-        return copies
+
+def _read_copies(
+    clients: Mapping[str, Client], ride_id: int, peers: Container[str] = RIDE_TABLES
+) -> dict[str, dict[str, Any]]:
+    copies = {}
+    for peer, (table, key, columns) in RIDE_TABLES.items():
+        if peer in peers:
+            sql = f"SELECT {columns} FROM {table} WHERE {key} = :id"
+            result = clients[peer].execute_query(sql, {"id": ride_id})
+            for row in result.rows:
+                copies[peer] = dict(zip(result.columns, row, strict=True))
+    return copies

@@ -44,13 +44,14 @@ def run_demo(duration_seconds: float) -> None:
             command = [sys.executable, "-m", "dejima", "cluster", verb, str(directory), "blue_taxis"]
             console.print(shlex.join(command), style="cyan", markup=False)
         console.print()
-        clients = {
-            name: stack.enter_context(
-                Client(peer.http_url, peer.token, timeout_seconds=CLIENT_TIMEOUT_SECONDS)
-            )
-            for name, peer in peers.items()
-        }
-        scenario = BookingScenario(clients, console)
+
+        def open_clients(timeout_seconds: float) -> dict[str, Client]:
+            return {
+                name: stack.enter_context(Client(peer.http_url, peer.token, timeout_seconds=timeout_seconds))
+                for name, peer in peers.items()
+            }
+
+        scenario = BookingScenario(open_clients(CLIENT_TIMEOUT_SECONDS), console)
         deadline = time.monotonic() + duration_seconds
         for run_step in scenario.generate_steps():
             scenario.recover_members()
@@ -60,7 +61,8 @@ def run_demo(duration_seconds: float) -> None:
                 break
         _finish_writes(directory, scenario)
         report = verify_alliance(directory)
-        if violations := [*report.differences, *scenario.find_violations()]:
+        clients = open_clients(RECOVERY_TIMEOUT_SECONDS)
+        if violations := [*report.differences, *scenario.find_violations(clients)]:
             raise DejimaError("verification failed:\n  " + "\n  ".join(violations))
         unavailable = f", {count} unavailable" if (count := scenario.outcomes["unavailable"]) else ""
         console.print(
