@@ -151,15 +151,14 @@ class _UsageSampler:
             pids += children[pid]
             with suppress(KeyError, psutil.NoSuchProcess):
                 process = self._processes[pid][0]
+                threads = process.threads() if pid == root_pid else []  # `times` must include their times.
                 times = process.cpu_times()
                 usage.cpu_seconds += times.user + times.system + times.children_user + times.children_system
                 usage.resident_bytes += process.memory_info().rss
                 if pid == root_pid:
                     own_seconds = times.user + times.system
                     usage.main_thread_seconds = sum(
-                        thread.user_time + thread.system_time
-                        for thread in process.threads()
-                        if thread.id == pid
+                        thread.user_time + thread.system_time for thread in threads if thread.id == pid
                     )
         usage.worker_seconds = usage.cpu_seconds - own_seconds
         return usage
