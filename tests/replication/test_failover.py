@@ -140,7 +140,10 @@ def test_switchover_fails_no_write_and_libpq_finds_the_new_primary(cluster):
 @pytest.mark.parametrize("database", [{}, {"database": "postgresql"}], ids=["sqlite", "postgresql"])
 def test_statement_at_a_stopping_primary_is_a_serialization_failure(start_alliance, database, worker_count):
     cluster = start_alliance(create_replicated_alliance(http_workers=worker_count, **database))
-    primary = cluster.manifest.nodes[wait_until_in_sync(cluster)]
+    primary = cluster.manifest.nodes[name := wait_until_in_sync(cluster)]
+
+    def submit_write():
+        return cluster.submit_transaction(name, INCREMENT.format(1), timeout_ms=300)["status"]
 
     def find_error():
         try:
@@ -151,9 +154,8 @@ def test_statement_at_a_stopping_primary_is_a_serialization_failure(start_allian
     with closing(psycopg.connect(primary.sql_url, autocommit=True)) as session:
         for witness in cluster.manifest.witnesses:
             cluster.pause_node(witness)
-        name = find_primary(cluster)
-        # The undecided write keeps the primary from finishing its stop.
-        assert cluster.submit_transaction(name, INCREMENT.format(1), timeout_ms=300)["status"] == "pending"
+        # The undecided write delays the stop. A write that times out before its proposal is refused instead.
+        wait_until(lambda: submit_write() == "pending")
         os.kill(primary.pid, signal.SIGTERM)
         assert isinstance(wait_until(find_error), psycopg.errors.SerializationFailure)
 
