@@ -12,7 +12,9 @@ from tests.support.members import Member
 
 SCHEMA = """CREATE TABLE ride (id int PRIMARY KEY, fare int); INSERT INTO ride VALUES (1, 50);
 CREATE TABLE trip (id int, fare int) PARTITION BY RANGE (id);
-CREATE TABLE trip_0 PARTITION OF trip DEFAULT;"""
+CREATE TABLE trip_0 PARTITION OF trip DEFAULT;
+ALTER TABLE ride ADD tip int DEFAULT 1; ALTER TABLE trip ADD tip int DEFAULT 1;"""
+"""The default of `tip` is in `pg_attribute` until the first rewrite of its table."""
 UPDATE = "UPDATE ride SET fare = fare + 1"
 
 
@@ -40,8 +42,16 @@ def test_table_with_another_access_method_is_refused(postgresql_url, connect_dir
 
 
 @pytest.mark.parametrize("table", ["ride", "trip"])
-def test_direct_rewrite_of_values_stops_writes_until_a_restart(member, connect_directly, table):
-    connect_directly().execute(f"ALTER TABLE {table} ALTER fare TYPE int USING fare * 2")
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "ALTER TABLE {0} ALTER fare TYPE int USING fare * 2",
+        "ALTER TABLE {0} ALTER tip TYPE int USING tip * 2",
+        "ALTER TABLE {0} ALTER fare TYPE int USING fare * 2; ALTER TABLE {0} ALTER fare SET STATISTICS 5",
+    ],
+)
+def test_direct_rewrite_of_values_stops_writes_until_a_restart(member, connect_directly, table, sql):
+    connect_directly().execute(sql.format(table))
     assert member.get_refusal(UPDATE).code == "schema_changed"
     assert member.database.get_problem().endswith(f"the values of table {table}: restart the peer")
     member.restart()

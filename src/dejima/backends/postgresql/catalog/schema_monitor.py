@@ -88,9 +88,11 @@ SELECT root::bigint, kind, md5(string_agg(DISTINCT item, ',')) FROM (
 ) AS definitions GROUP BY root, kind
 UNION ALL SELECT root::bigint, '{_PARTITION}', oid::text FROM tree JOIN pg_class USING (oid)
 WHERE relispartition
-UNION ALL SELECT root::bigint, '{_FILE}', concat_ws(' ', oid, relfilenode,
-    EXISTS (SELECT FROM pg_attribute AS a WHERE attrelid = oid AND attnum > 0 AND a.xmin = c.xmin))
-FROM tree JOIN pg_class AS c USING (oid)
+UNION ALL SELECT root::bigint, '{_FILE}', json_build_array(oid, relfilenode,
+    array_agg(attnum) FILTER (WHERE atthasmissing), array_agg(attnum) FILTER (WHERE a.xmin = c.xmin),
+    bool_or(a.xmin = c.xmin AND a.cmin::text::bigint < c.cmin::text::bigint))::text
+FROM tree JOIN pg_class AS c USING (oid) JOIN pg_attribute AS a ON attrelid = oid AND attnum > 0
+GROUP BY root, oid, relfilenode
 UNION ALL SELECT 0, 'function ' || proname, md5(concat(prosrc, prosqlbody)) FROM pg_proc
 WHERE proname = ANY (ARRAY(SELECT json_array_elements_text($3))::name[]) AND oid >= 16384"""
 """The table, the kind and the digest of each definition.
@@ -144,7 +146,8 @@ class SchemaMonitor:
         self._sql = re.sub(
             r"\$(\d)", lambda match: quote_text(parameters[int(match[1]) - 1]), _DEFINITIONS_SQL
         )
-        self._file_numbers: dict[str, str] = {}
+        self._files: dict[str, tuple[str, set[int]]] = {}
+        """By table OID, its `relfilenode` and the numbers of its columns with `atthasmissing`."""
         self._rewritten_oids: set[int] = set()
         """The tables whose values ALTER TABLE has computed again, even if their definitions are equal."""
         self._definitions = self._fetch_definitions(connection)
@@ -155,13 +158,19 @@ class SchemaMonitor:
         table or function that it names. Otherwise it does nothing, and it locks no table."""
 
     def _fetch_definitions(self, connection: Connection) -> set[Row]:
-        """Also update `_rewritten_oids`. VACUUM FULL replaces a table's file too, but alters no column."""
-        rows, old_numbers = connection.fetch_rows(self._sql), self._file_numbers
-        self._file_numbers = {}
+        """Also update `_rewritten_oids`, by the `pg_attribute` rows that changed with a table's file.
+
+        VACUUM FULL changes only those with `atthasmissing`, and after `pg_class`. ALTER COLUMN precedes it.
+        """
+        rows, old_files = connection.fetch_rows(self._sql), self._files
+        self._files = {}
         for root, _, item in (row for row in rows if row[1] == _FILE):
-            oid, number, has_altered_column = item.split()
-            self._file_numbers[oid] = number
-            if has_altered_column == "t" and old_numbers.get(oid, number) != number:
+            oid, number, missing_columns, changed_columns, has_earlier_change = json.decode(item)
+            self._files[oid] = number, set(missing_columns or ())
+            old_number, old_missing_columns = old_files.get(oid, self._files[oid])
+            if number != old_number and (
+                has_earlier_change or not old_missing_columns.issuperset(changed_columns or ())
+            ):
                 self._rewritten_oids.add(root)
         return {row for row in rows if row[1] != _FILE}
 
