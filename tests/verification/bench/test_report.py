@@ -148,6 +148,11 @@ def test_trend_shows_rising_latency_and_the_peer_whose_memory_grows(tmp_path):
         "steal_percent": 10,
         "shared_postgresql_seconds": 0,
     }
+    assert report["unsampled_seconds"] == 0
+
+    add_usage(report, [recordings[0], recordings[1][:16]])
+
+    assert report["unsampled_seconds"] == 1.5
 
 
 def test_cpu_time_per_write_is_divided_among_threads_workers_and_postgresql(tmp_path):

@@ -15,6 +15,8 @@ from dejima.verification.bench.report import PERCENTILES, Report
 from dejima.verification.bench.resource_report import CPU_PARTS
 from dejima.verification.bench.workload import SHARED_CLASSES
 
+MAX_UNSAMPLED_SECONDS = 2.0
+"""Samples are a second apart, so each end of the interval can lack one."""
 MIN_PRINTED_TREND_INTERVAL_SECONDS = 6.0
 PRINTED_GROUPS = (
     "origin",
@@ -62,6 +64,11 @@ def publish_report(report: Report, json_file: Path | None) -> None:
         )
     if machine := report.get("machine"):
         console.print("{core_count} cores: {cpu_percent}% busy, {steal_percent}% steal".format_map(machine))
+    if (unsampled_seconds := report.get("unsampled_seconds", 0.0)) > MAX_UNSAMPLED_SECONDS:
+        console.print(
+            f"CPU times are too low: a host's samples lack {unsampled_seconds} s of the measured interval; "
+            "raise the --duration of `bench monitor`"
+        )
     if "trend" in report and report["trend"]["interval_seconds"] >= MIN_PRINTED_TREND_INTERVAL_SECONDS:
         console.print("\n".join(_describe_trend(report["trend"])))
     for impact in filter(None, (report.get("fault"), *report.get("fault_windows", ()))):

@@ -51,6 +51,8 @@ def add_usage(report: Report, recordings: Iterable[list[HostUsage]]) -> None:
     if not hosts:
         return
     report["machine"] = _summarize_hosts(hosts.values())
+    sampled_seconds = min(samples[-1].unix_time - samples[0].unix_time for samples in hosts.values())
+    report["unsampled_seconds"] = round(max(0.0, duration_seconds - sampled_seconds), 1)
     report["hosts"] = {host: _summarize_hosts([hosts[host]]) for host in sorted(hosts)}
     report["processes"] = {
         name: {
