@@ -7,24 +7,24 @@
  *
  * The authority's check of the releases is omitted, because a node can roll back right after it.
  */
-#define NODE_COUNT 3
+#define MEMBER_COUNT 3
 #define LOW 0
 #define HIGH 1
 
 mtype = { GREETING, DELTA };
 
-bit max_level[NODE_COUNT];    /* Of the installed release. */
-bit stored_level[NODE_COUNT];
-bit level[NODE_COUNT];        /* In memory. */
-bit used_level[NODE_COUNT];   /* The highest of any message that the node has handled or sent. */
-bool is_running[NODE_COUNT] = true;
+bit max_level[MEMBER_COUNT];    /* Of the installed release. */
+bit stored_level[MEMBER_COUNT];
+bit level[MEMBER_COUNT];        /* In memory. */
+bit used_level[MEMBER_COUNT];   /* The highest of any message that the node has handled or sent. */
+bool is_running[MEMBER_COUNT] = true;
 bool is_signed;
 byte restart_count;
 
 /* Link i is the connection from node i to node i + 1. A frame has a level, and a greeting may be signed. */
-chan link[NODE_COUNT - 1] = [QUEUE_LENGTH] of { mtype, bit, bool };
-bool is_open[NODE_COUNT - 1];
-bool has_signature[NODE_COUNT];
+chan link[MEMBER_COUNT - 1] = [QUEUE_LENGTH] of { mtype, bit, bool };
+bool is_open[MEMBER_COUNT - 1];
+bool has_signature[MEMBER_COUNT];
 
 inline close_link(index) {
     is_open[index] = false;
@@ -42,7 +42,7 @@ inline raise_level(node) {
 #endif
 #ifndef SKIP_UPDATE
     if
-    :: node < NODE_COUNT - 1 && is_open[node] ->
+    :: node < MEMBER_COUNT - 1 && is_open[node] ->
         if
         :: nfull(link[node]) -> link[node] ! GREETING, HIGH, true
         :: full(link[node]) ->
@@ -57,7 +57,7 @@ inline raise_level(node) {
 #endif
 }
 
-active [NODE_COUNT] proctype Node() {
+active [MEMBER_COUNT] proctype Node() {
     bit frame_level;
     bool is_frame_signed;
     mtype kind;
@@ -68,7 +68,7 @@ end:
         is_signed = true;
         raise_level(_pid)
     }
-    :: atomic { is_running[_pid] && _pid < NODE_COUNT - 1 && !is_open[_pid] && is_running[_pid + 1] ->
+    :: atomic { is_running[_pid] && _pid < MEMBER_COUNT - 1 && !is_open[_pid] && is_running[_pid + 1] ->
         is_open[_pid] = true;
         link[_pid] ! GREETING, level[_pid], has_signature[_pid]
     }
@@ -92,7 +92,7 @@ end:
             assert(frame_level <= stored_level[_pid] && frame_level <= max_level[_pid]);
             used_level[_pid] = used_level[_pid] | frame_level;
             if
-            :: _pid < NODE_COUNT - 1 && is_open[_pid] && len(link[_pid]) < QUEUE_LENGTH ->
+            :: _pid < MEMBER_COUNT - 1 && is_open[_pid] && len(link[_pid]) < QUEUE_LENGTH ->
                 link[_pid] ! DELTA, frame_level, false  /* The header keeps the coordinator's level. */
             :: else
             fi
@@ -104,7 +104,7 @@ end:
         restart_count++;
         is_running[_pid] = false;
         if :: _pid > 0 -> close_link(_pid - 1) :: else fi;
-        if :: _pid < NODE_COUNT - 1 -> close_link(_pid) :: else fi
+        if :: _pid < MEMBER_COUNT - 1 -> close_link(_pid) :: else fi
     }
     /* A start with either release. */
     :: atomic { !is_running[_pid] ->
