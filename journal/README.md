@@ -8,6 +8,7 @@ One file per design decision: the problem, each option with its numbers, and the
 - [A booking without a deferral](booking-deferral.md)
 - [The highest rates on one machine, and restarts with many keys](chain-rates.md)
 - [One feed event per transaction](change-feed-cursors.md)
+- [A gate under eight minutes](ci-time.md)
 - [Locks of claims and of large transactions](claim-and-range-locks.md)
 - [Verifying ordered claims, and loading one zone](claim-order-check.md)
 - [Memory, descriptors and credentials of connections](client-resources.md)
@@ -80,6 +81,7 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Timestamp agreement or one replicated log](single-log.md)
 - [What makes an event-loop pass slow](slow-passes.md)
 - [One SQL front end](sql-front-end.md)
+- [The SQL port's path at a PostgreSQL member](sql-port-path.md)
 - [Continuing a SQL connection without an event-loop pass](sql-port-scheduling.md)
 - [The SQL port in worker processes](sql-workers.md)
 - [SQLite checkpoints off the event loop](sqlite-checkpoints.md)
@@ -87,6 +89,7 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Interactive transactions on SQLite's only writer](sqlite-sessions.md)
 - [Comparing timestamps and decimals on SQLite](sqlite-value-comparisons.md)
 - [Standbys](standbys.md)
+- [One round trip per trial](step-plans.md)
 - [Where the time goes at b4dd146](time-table-b4dd146.md)
 - [Where the time goes with batched claims and compiled plans](time-table-batches.md)
 - [Timelines](timelines.md)

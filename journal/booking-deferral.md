@@ -57,3 +57,9 @@ withheld value, in the same row or in one that it moves into another view.
 types, and repeating a run until it matches proves little. So the test stops `time.time`, `time.monotonic` and the event loop's timers in
 all nodes. Two surprises: the order of tables in a `LOCK` statement followed the hash seed, and concurrent writes that made a row
 hot could overtake each other and then needed a timer to end their deadlock. They now start one by one.
+
+## An untried way to close the remaining case
+
+The sender does not know its receivers' filters, but each receiver knows its own. A delta could name the columns that another path may still
+replace. A receiver whose filters read one of them would then defer its own output until `Proceed`. No filter of an app reads the vehicle, so a
+booking would keep its seven hops. It changes a message, and needs a model first.
