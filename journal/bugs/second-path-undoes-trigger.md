@@ -1,6 +1,6 @@
 # Input by a second path undoes a trigger's write
 
-Open. Found by an independent tester (a model), guards.
+Fixed by a refusal. Found by an independent tester (a model), guards.
 
 - **Symptom:** ab shares x; ac and bc share y and z. A trigger on x increments z at b. A write of x and y at a
   commits, but z stays 0. In the other order of arrival, it is rejected. The side effect of a written putback
@@ -16,5 +16,20 @@ Open. Found by an independent tester (a model), guards.
   - Members amended rows without `amends`, also through Datalog shares, and against the client's last statement.
 
   Insertions, key updates and written `on_update` rules still lost the value. In a diamond, the reset was applied and then repaired.
-- **Untried:** recording which operations triggers made, and rejecting a putback that overwrites one of them.
-- **Test:** `tests/protocol/test_second_path_triggers.py` has three expected failures.
+- **Rejected by reading:** comparing each current row with the input's `before` row. That refuses the tester's valid case of another
+  base row at the key, and a join row that moves to another parent. Refusing every base value that returns to its original would refuse
+  a total that triggers lower and raise by the same amount.
+- **Fix:** both kinds of evidence must agree (`engine/steps/overwrites.py`). After a step's putbacks, the operations show whether a column
+  of one base row changed twice although an update keeps it, or whether a table lost more rows than were requested and then gained one.
+  Only then are the putbacks undone and repeated one row at a time, and an update whose row is missing, or differs in a column that it
+  keeps, fails with `putback_mismatch`. The existing retries try it again after the others, so triggers that cancel out still commit. Nothing
+  is amended, so no client's value is replaced. The opposite order of arrival was already refused with that code. A member that has sent
+  the trigger's value reports `non_convergent` instead.
+- **Two more paths,** found by trying inputs around the first version. Amendment rounds assign only changed columns, but turned the update of a
+  deleted row into an insertion. The later stage of a key shift pairs rows by key, so its inputs have no usable `before` row. Both refuse on the
+  operations' evidence alone, so a key shift can also be refused where one row's column changes twice and another row keeps it.
+- **By design:** an input that changes the column, or inserts the row, overwrites the trigger's value, as a later statement would. A client
+  that inserts a line and then sets the order's status needs that. An update also still reinserts a row whose deletion another input requested.
+- **Cost:** two passes over the operations of a step with several changes, and a second run of its putbacks after a match. A step
+  with one change has none.
+- **Tests:** `tests/protocol/test_second_path_triggers.py` over twelve seeds, and `tests/engine/test_overwrites.py` on both databases.

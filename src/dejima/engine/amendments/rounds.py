@@ -37,7 +37,13 @@ from dejima.engine.keys.reuse_markers import map_marked_keys
 from dejima.engine.refusals import StepError
 from dejima.engine.shares import SharedView
 from dejima.engine.steps.execution import SqlExecutor
-from dejima.engine.steps.putbacks import build_before_image_error, build_mismatch_error, run_putbacks
+from dejima.engine.steps.overwrites import find_unrequested_deletions
+from dejima.engine.steps.putbacks import (
+    build_before_image_error,
+    build_lost_row_error,
+    build_mismatch_error,
+    run_putbacks,
+)
 from dejima.engine.views.deltas import ViewMaintainer
 from dejima.engine.views.projections import ViewChanges
 from dejima.engine.waiting import yield_if_due
@@ -70,6 +76,7 @@ class RoundRunner:
         self._peer = peer
         self._step = step
         self._start = self._operation_count = start
+        self._putback_start = len(executor.backend.operations)
         self._executor = executor
         self._backend = executor.backend
         self._maintainer = maintainer
@@ -234,6 +241,8 @@ class RoundRunner:
             targets = [
                 (row, each) for row, each in images.items() if each != row.current or row in shifted_rows
             ]
+            if absent_rows := [row for row, target in targets if target and row.before and not row.current]:
+                self._check_deleted_rows(absent_rows)
             requests = [
                 (view, [(view.table, row.key, row.current, target) for row, target in pairs])
                 for view, pairs in groupby(targets, lambda pair: pair[0].view)
@@ -253,6 +262,14 @@ class RoundRunner:
         for row, expected in missing_rows:  # A default from another view's insertion is no amendment.
             if row.current and any(self._list_deviations(row, expected)):
                 raise build_mismatch_error(row.view, row.current, expected)
+
+    def _check_deleted_rows(self, rows: list[SharedRow]) -> None:
+        """Refuse to insert again one of the updated `rows` that a trigger or a putback may have deleted."""
+        operations = self._backend.operations[self._putback_start :]
+        tables = find_unrequested_deletions(self.list_requests(), operations)
+        for row in rows:
+            if not (row.moved_from or row.is_replaced or tables.isdisjoint(row.view.base_tables)):
+                raise build_lost_row_error(row.view, row.key)
 
     def _run_putbacks(self, requests: list[Request]) -> None:
         def compute_changes() -> ViewChanges:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Collection, Container, Sequence
 from dataclasses import dataclass, field
+from enum import IntEnum
 from operator import itemgetter
 
 from dejima.config.model import ColumnType
@@ -27,6 +28,7 @@ from dejima.engine.keys.key_updates import (
 from dejima.engine.refusals import CONSTRAINT_VIOLATION, FOREIGN_KEY_VIOLATION, StepError
 from dejima.engine.shares import SharedView
 from dejima.engine.steps.execution import SqlExecutor
+from dejima.engine.steps.overwrites import check_kept_columns, may_have_undone_write
 from dejima.engine.views.projections import ViewChanges
 from dejima.engine.waiting import yield_if_due
 from dejima.model.changes import Row, RowChange, create_key_update_marker
@@ -36,6 +38,16 @@ from dejima.rules.putbacks.temporary_values import list_temporary_values
 
 MIN_BATCH_ROW_COUNT, _MAX_BATCH_ROW_COUNT = 8, 500
 _OPERATIONS_BY_RANK = ("on_delete", "on_update", "on_insert")
+
+
+class _Protection(IntEnum):
+    """What the putback of an update must not restore, if another write of the step has changed it."""
+
+    NONE = 0
+    ROWS = 1
+    """A deleted row."""
+    COLUMNS = 2
+    """A deleted row, or a column that the update does not change."""
 
 
 class _LostRowError(StepError):
@@ -63,10 +75,13 @@ def run_putbacks(requests: list[Request], executor: SqlExecutor, earlier: Sequen
         backend.push_savepoint()
     try:
         if _may_delete_updated_rows(requests):
-            _run_around_cascades(_split_requests(requests), executor)
+            _run_around_cascades(_split_requests(requests), executor, _Protection.ROWS)
         elif not _run_in_order(requests, executor, changed_tables):
             _undo_operations(start, executor)
             _run_with_retries(_split_requests(requests), executor)
+        if may_have_undone_write(requests, backend, backend.operations[start:]):
+            _undo_operations(start, executor)
+            _run_around_cascades(_split_requests(requests), executor, _Protection.COLUMNS)
     finally:
         if not is_unchanged:
             backend.pop_savepoint()
@@ -77,10 +92,10 @@ def _run_putback(
     changes: list[RowChange],
     executor: SqlExecutor,
     trusts_before: bool,
-    protects_rows: bool = False,
+    protection: _Protection = _Protection.NONE,
 ) -> bool:
     """Run the putback for the changes that `view` does not show. Return False if that wrote nothing."""
-    pairs = _list_pending_changes(view, changes, trusts_before, protects_rows)
+    pairs = _list_pending_changes(view, changes, trusts_before, protection)
     if not pairs:
         return True
     operation_count = len(executor.backend.operations)
@@ -92,7 +107,7 @@ def _run_putback(
 
 
 def _list_pending_changes(
-    view: SharedView, changes: list[RowChange], trusts_before: bool, protects_rows: bool
+    view: SharedView, changes: list[RowChange], trusts_before: bool, protection: _Protection
 ) -> list[Change]:
     pairs, vacated_keys = [], set[Row]()
     for _, key, before, after in changes:
@@ -101,12 +116,18 @@ def _list_pending_changes(
             vacated_keys.add(key)
         if current is None and before and after:
             current = view.read_row(view.get_key(after))  # The key may have been updated already.
-            if current is None and protects_rows:
-                message = f"{view.label}: an updated row is missing, or is deleted together with another row"
-                raise _LostRowError(PUTBACK_MISMATCH, message, f"key={key!r:.200}")
+            if current is None and protection:
+                raise build_lost_row_error(view, key)
+        if protection is _Protection.COLUMNS and before and after and current:
+            check_kept_columns(view, before, after, current)
         if current != after:
             pairs.append(view.format_change((current, after)))
     return pairs
+
+
+def build_lost_row_error(view: SharedView, key: Row) -> StepError:
+    message = f"{view.label}: an updated row is missing, or is deleted together with another row"
+    return _LostRowError(PUTBACK_MISMATCH, message, f"key={key!r:.200}")
 
 
 def _apply_in_batches(putback: Putback, changes: Sequence[Change], executor: SqlExecutor) -> None:
@@ -182,17 +203,17 @@ def _may_delete_updated_rows(requests: list[Request]) -> bool:
     return deletes and any(change[2] and change[3] for _, changes in requests for change in changes)
 
 
-def _run_around_cascades(requests: list[Request], executor: SqlExecutor) -> None:
+def _run_around_cascades(requests: list[Request], executor: SqlExecutor, protection: _Protection) -> None:
     """Run `requests` so that no deletion cascades to a row which another request moves away from it."""
     start = len(executor.backend.operations)
     try:
-        _run_with_retries(requests, executor, protects_rows=True)
+        _run_with_retries(requests, executor, protection=protection)
     except _LostRowError:
         _undo_operations(start, executor)
         deletions = [request for request in requests if not any(change[3] for change in request[1])]
         others = [request for request in requests if any(change[3] for change in request[1])]
-        blocked = _run_until_blocked(others, executor, protects_rows=True)
-        _run_with_retries(deletions + blocked.requests, executor, protects_rows=True)
+        blocked = _run_until_blocked(others, executor, protection=protection)
+        _run_with_retries(deletions + blocked.requests, executor, protection=protection)
 
 
 @dataclass
@@ -205,14 +226,14 @@ class _Blocked:
     """An error with its traceback takes 4 KB, so the others are not kept."""
 
 
-def _run_until_blocked(requests: list[Request], executor: SqlExecutor, protects_rows: bool) -> _Blocked:
+def _run_until_blocked(requests: list[Request], executor: SqlExecutor, protection: _Protection) -> _Blocked:
     """Repeat the putbacks that fail or write nothing for as long as another one makes progress."""
     old_keys = set(map_moves(requests))
     while True:
         blocked = _Blocked()
         for request in requests:
             try:
-                if not _awaits_move(request, old_keys) and _try_putback(request, executor, protects_rows):
+                if not _awaits_move(request, old_keys) and _try_putback(request, executor, protection):
                     old_keys.difference_update(map_moves([request]))
                     continue
             except (StepError, RefusalError) as error:
@@ -230,14 +251,18 @@ def _run_until_blocked(requests: list[Request], executor: SqlExecutor, protects_
 
 
 def _try_putback(
-    request: Request, executor: SqlExecutor, protects_rows: bool = False, *, is_temporary: bool = False
+    request: Request,
+    executor: SqlExecutor,
+    protection: _Protection = _Protection.NONE,
+    *,
+    is_temporary: bool = False,
 ) -> bool:
     """Like `_run_putback`, but an error leaves no operations. Neither does a temporary NULL that spreads."""
     yield_if_due()
     start = len(executor.backend.operations)
     executor.backend.push_savepoint()
     try:
-        has_written = _run_putback(*request, executor, trusts_before=False, protects_rows=protects_rows)
+        has_written = _run_putback(*request, executor, trusts_before=False, protection=protection)
         if is_temporary and sum(map(_sets_null, executor.backend.operations[start:])) > 1:
             _undo_operations(start, executor)  # The final value would not find the rows that followed it.
             return False
@@ -255,27 +280,33 @@ def _sets_null(operation: Operation) -> bool:
 
 
 def _run_with_retries(
-    requests: list[Request], executor: SqlExecutor, *, may_defer: bool = True, protects_rows: bool = False
+    requests: list[Request],
+    executor: SqlExecutor,
+    *,
+    may_defer: bool = True,
+    protection: _Protection = _Protection.NONE,
 ) -> None:
     """Run `requests` in any order that the constraints permit, and break their cycles."""
-    blocked = _run_until_blocked(requests, executor, protects_rows)
+    blocked = _run_until_blocked(requests, executor, protection)
     duplicates = blocked.by_error_code.get("unique_violation", [])
-    if len(duplicates) > 1 and sum(_release_values(*item, executor) for item in enumerate(duplicates)):
-        blocked = _run_until_blocked(blocked.requests, executor, protects_rows)
+    if len(duplicates) > 1 and sum(
+        _release_values(*item, executor, protection) for item in enumerate(duplicates)
+    ):
+        blocked = _run_until_blocked(blocked.requests, executor, protection)
     duplicates = blocked.by_error_code.get("unique_violation", [])
     if len(duplicates) > 1 and sum(_release_keys(each, executor) for each in duplicates):
-        blocked = _run_until_blocked(blocked.requests, executor, protects_rows)
-    if finished_ids := _run_exclusion_cycles(blocked, executor, protects_rows):
+        blocked = _run_until_blocked(blocked.requests, executor, protection)
+    if finished_ids := _run_exclusion_cycles(blocked, executor, protection):
         remaining = [request for request in blocked.requests if id(request) not in finished_ids]
-        blocked = _run_until_blocked(remaining, executor, protects_rows)
+        blocked = _run_until_blocked(remaining, executor, protection)
     violations = blocked.by_error_code.get(FOREIGN_KEY_VIOLATION[0])
     if violations and may_defer and isinstance(executor.backend, SupportsForeignKeyDeferral):
-        _run_reference_cycles(blocked.requests, violations, executor)
+        _run_reference_cycles(blocked.requests, violations, executor, protection)
     elif blocked.first_error:
         raise blocked.first_error
 
 
-def _run_exclusion_cycles(blocked: _Blocked, executor: SqlExecutor, protects_rows: bool) -> set[int]:
+def _run_exclusion_cycles(blocked: _Blocked, executor: SqlExecutor, protection: _Protection) -> set[int]:
     """Run the rows that may exclude each other with one check at the end. Return their requests' ids."""
     backend = executor.backend
     requests = [each for each in blocked.by_error_code.get(CONSTRAINT_VIOLATION[0], ()) if len(each[1]) == 1]
@@ -286,11 +317,11 @@ def _run_exclusion_cycles(blocked: _Blocked, executor: SqlExecutor, protects_row
     with backend.defer_exclusions():
         for request in requests:
             yield_if_due()
-            _run_putback(*request, executor, trusts_before=False, protects_rows=protects_rows)
+            _run_putback(*request, executor, trusts_before=False, protection=protection)
     return set(map(id, requests))
 
 
-def _release_values(number: int, request: Request, executor: SqlExecutor) -> bool:
+def _release_values(number: int, request: Request, executor: SqlExecutor, protection: _Protection) -> bool:
     """Give an updated row temporary values in its changed unique columns, as the origin of a swap must."""
     view, [(table, key, before, after), *_] = request
     if not (before and after):
@@ -302,7 +333,7 @@ def _release_values(number: int, request: Request, executor: SqlExecutor) -> boo
         row = tuple(replacements.get(index, value) for index, value in enumerate(before))
         try:
             temporary: Request = view, [(table, key, before, row)]
-            if view.get_key(row) == key and _try_putback(temporary, executor, is_temporary=True):
+            if view.get_key(row) == key and _try_putback(temporary, executor, protection, is_temporary=True):
                 return True
         except (StepError, RefusalError) as error:
             if not _is_order_dependent(error):
@@ -315,7 +346,7 @@ def _release_keys(request: Request, executor: SqlExecutor) -> bool:
     view, changes = request
     if not (program := view.prepared_putback.program):
         return False
-    pairs = _list_pending_changes(view, changes, trusts_before=False, protects_rows=False)
+    pairs = _list_pending_changes(view, changes, trusts_before=False, protection=_Protection.NONE)
     if all(new for _, new in pairs):
         return False
     start, is_released = len(executor.backend.operations), False
@@ -334,7 +365,9 @@ def _release_keys(request: Request, executor: SqlExecutor) -> bool:
     return is_released
 
 
-def _run_reference_cycles(requests: list[Request], violations: list[Request], executor: SqlExecutor) -> None:
+def _run_reference_cycles(
+    requests: list[Request], violations: list[Request], executor: SqlExecutor, protection: _Protection
+) -> None:
     """Run `requests`, none of which can run first, with one foreign-key check after all of them.
 
     One statement can write rows that reference each other, but a putback writes one row at a time.
@@ -344,10 +377,10 @@ def _run_reference_cycles(requests: list[Request], violations: list[Request], ex
     start = len(backend.operations)
     with backend.defer_foreign_keys():
         for request in violations:
-            _run_putback(*request, executor, trusts_before=False)
+            _run_putback(*request, executor, trusts_before=False, protection=protection)
     violation_ids = set(map(id, violations))
     remaining = [request for request in requests if id(request) not in violation_ids]
-    _run_with_retries(remaining, executor, may_defer=False)
+    _run_with_retries(remaining, executor, may_defer=False, protection=protection)
     backend.check_foreign_keys(backend.operations[start:])
 
 

@@ -22,12 +22,14 @@ from dejima.engine.keys.key_updates import (
     Markers,
     Request,
     check_key_updates,
+    combine_key_updates,
     list_rule_changes,
     plan_key_updates,
 )
 from dejima.engine.refusals import StepError, build_row_limit_error
 from dejima.engine.shares import SharedView
 from dejima.engine.steps.execution import SqlExecutor
+from dejima.engine.steps.overwrites import check_key_shift
 from dejima.engine.steps.plans import StepPlanner
 from dejima.engine.steps.prediction import Predictor
 from dejima.engine.steps.putbacks import check_net_changes, run_putbacks, write_shared_table
@@ -319,8 +321,13 @@ class StepRunner:
             new_requests = postpone_covered_requests(new_requests)
         if markers:
             applied = {} if is_unchanged else self._compute_changes(start)
-            for stage in filter(None, plan_key_updates(new_requests, markers, applied)):
+            stages = plan_key_updates(new_requests, markers, applied)
+            putback_start = len(self._backend.operations)
+            for stage in filter(None, stages):
                 run_cascading_putbacks(stage, self._executor, start, lambda: self._compute_changes(start))
+            if all(stages):
+                operations = self._backend.operations[putback_start:]
+                check_key_shift(combine_key_updates(new_requests, markers), self._backend, operations)
         else:
             earlier = self._backend.operations[start:]
             if self.planner:
