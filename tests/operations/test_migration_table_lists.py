@@ -1,5 +1,6 @@
 """A peer starts with a new migration.sql, and with table lists that describe the schema after it."""
 
+import psycopg
 import pytest
 
 from dejima.errors import DejimaError
@@ -27,13 +28,7 @@ def test_start_runs_a_script_that_creates_a_listed_table(start_alliance, key):
     "edits",
     [
         pytest.param({"managed_tables": "shared"}, id="managed_tables"),
-        pytest.param(
-            {"managed_tables": "all", "exempt_tables": ["note"]},
-            id="exempt_tables",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the list precedes the script"
-            ),
-        ),
+        pytest.param({"managed_tables": "all", "exempt_tables": ["note"]}, id="exempt_tables"),
     ],
 )
 def test_start_with_a_refused_script_releases_no_table(start_alliance, edits):
@@ -62,5 +57,43 @@ def test_start_with_a_valid_script_releases_the_table(
     crash_node(cluster, "a")
 
     assert wait_for_installation(cluster) == ""
+    cluster.commit_when_available("a", INCREMENT)
+    assert cluster.submit_transaction("a", "INSERT INTO note VALUES (1, 'x')")["status"] == "invalid"
+
+
+@pytest.mark.parametrize("script", ["", "CREATE INDEX note_body ON note (body)"])
+@pytest.mark.parametrize("is_postgresql", [False, True])
+def test_start_releases_a_table_that_becomes_exempt(
+    start_alliance, create_postgresql_database, is_postgresql, script
+):
+    keys = {"database": create_postgresql_database()} if is_postgresql else {}
+    cluster = start_alliance(create_note_alliance("ab", **keys), deployed=True)
+    cluster.alliance.peers["a"]["exempt_tables"] = ["note"]
+    cluster.write_configuration("a")
+    if script:
+        get_script_file(cluster).write_text(script)
+
+    crash_node(cluster, "a")
+
+    assert wait_for_installation(cluster) == ""
+    cluster.commit_when_available("a", INCREMENT)
+    assert cluster.submit_transaction("a", "INSERT INTO note VALUES (1, 'x')")["status"] == "invalid"
+
+
+def test_start_exempts_a_guarded_table_that_cannot_be_managed(start_alliance, create_postgresql_database):
+    url = create_postgresql_database()
+    cluster = start_alliance(create_note_alliance("ab", database=url), deployed=True)
+    cluster.stop_node("a")
+    with psycopg.connect(url) as connection:
+        connection.execute(
+            """CREATE TRIGGER skip BEFORE UPDATE ON note
+                FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+            ALTER TABLE note ENABLE ALWAYS TRIGGER skip"""
+        )
+    cluster.alliance.peers["a"]["exempt_tables"] = ["note"]
+    cluster.write_configuration("a")
+
+    cluster.start_node("a")
+
     cluster.commit_when_available("a", INCREMENT)
     assert cluster.submit_transaction("a", "INSERT INTO note VALUES (1, 'x')")["status"] == "invalid"

@@ -175,6 +175,8 @@ class PeerConfig(Struct, frozen=True):
     """With "shared", only those that shares can reach. A list adds to those."""
     keeps_managed_tables: bool = False
     """Also manage the tables that are guarded now, because `shares` may not be those in effect."""
+    releases_exempt_tables: bool = False
+    """`keeps_managed_tables` does not apply to `exempt_tables`, because the peer can no longer manage one."""
     is_serving: bool = False
     """The peer has started, so it must not wait long for a table that gains or loses its guards."""
     exempt_tables: tuple[str, ...] = ()

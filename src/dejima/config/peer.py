@@ -54,6 +54,7 @@ def load_peer(directory: Path, alliance: Alliance, name: str) -> PeerConfig:
         "name": name,
         "file": str(document.file),
         "keeps_managed_tables": False,
+        "releases_exempt_tables": False,
         "is_serving": False,
         "schema_sql": read_text(schema_file) if schema_file.exists() else None,
         "migration_sql": read_text(migration_file) if migration_file.exists() else None,

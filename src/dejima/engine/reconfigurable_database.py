@@ -430,11 +430,13 @@ class ManagedDatabase:
 
     def _open_without_shares(self) -> None:
         config = replace(self.config, shares=(), keeps_managed_tables=True)
-        try:
-            self._open(self._alliance, config)
-        except ConfigurationError:
-            managed_tables = "all" if config.managed_tables == "all" else "shared"
-            self._open(self._alliance, replace(config, managed_tables=managed_tables, exempt_tables=()))
+        for releases_exempt_tables in (False, True):
+            with suppress(ConfigurationError):
+                return self._open(
+                    self._alliance, replace(config, releases_exempt_tables=releases_exempt_tables)
+                )
+        managed_tables = "all" if config.managed_tables == "all" else "shared"
+        self._open(self._alliance, replace(config, managed_tables=managed_tables, exempt_tables=()))
 
     def _open(self, alliance: Alliance, config: PeerConfig) -> None:
         self.adapter, self.is_open = self._open_adapter(alliance, config), True

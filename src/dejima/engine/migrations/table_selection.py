@@ -56,9 +56,10 @@ def select_managed_tables(config: PeerConfig, graph: TableGraph) -> dict[str, st
             kept = _find_reachable_relations([(name, KEPT_REASON) for name in graph.guarded_tables], graph)
             reasons = kept | reasons
     exempt_tables = {normalize(name) for name in config.exempt_tables}
-    return {
-        name: reason for name, reason in reasons.items() if name in graph.tables and name not in exempt_tables
-    }
+    reasons = {name: reason for name, reason in reasons.items() if name not in exempt_tables}
+    if config.keeps_managed_tables and not config.releases_exempt_tables:
+        reasons |= dict.fromkeys(sorted(exempt_tables.intersection(graph.guarded_tables)), KEPT_REASON)
+    return {name: reason for name, reason in reasons.items() if name in graph.tables}
 
 
 def _find_reachable_relations(roots: list[tuple[str, str]], graph: TableGraph) -> dict[str, str]:
