@@ -14,9 +14,16 @@ transaction's locks. A peer accepts no decision before the approval.
 **Cost.** An aborted transaction keeps its locks until then. A start that also changes the managed tables is refused until the peer has
 run with its previous files, as for an undecided transaction. The time is unmeasured.
 
-**Open.** The rollback stays immediate if the log has a commit to replay, which is an expected failure. The replay precedes any message, and would wait
-for those locks (`test_restart_rolls_back_an_aborted_transaction_before_it_replays`). A loss needs a server that prepared a transaction
-before it applied an earlier commit, and a copy of the log that ends between the records of the two.
+**With a commit to replay.** The rollback first stayed immediate there, because the replay precedes any message and would wait for the
+transaction's locks (`test_restart_rolls_back_an_aborted_transaction_before_it_replays`). That lost a commit if the server had prepared it before it
+applied an earlier one, and the log's copy ended between the two. The transaction now stays unless it blocks the replay. Blocking proves its abort:
+a later commit could not have held that lock while the earlier one was first applied.
+
+The rollback is still immediate if the replay may have to guard a table, which a prepared transaction can prevent. No transaction is
+prepared during a migration, so that loses nothing by reading.
+
+**Open.** That also applies if the replayed segments have a table image, or a table that the database does not guard. The loss then
+remains possible, and has no test.
 
 **Tests.** `test_start_with_an_old_log_keeps_a_prepared_transaction`, `test_old_log_with_an_undecided_vote_keeps_a_prepared_transaction`
 and `test_unlogged_transaction_does_not_block_the_apply_of_a_recovered_vote`

@@ -12,7 +12,6 @@ fenced. Their unmanaged rows were lost even if the log returned, and `peer resyn
 **Cost.** Those transactions keep their locks until the complete log returns or a command has `--discard-log`. A start that finds an
 unlogged prepared transaction reads the last segment again. The time is unmeasured.
 
-A [later fix](old-log-rolls-back-prepared.md) covers an old log that ends exactly at the database's position. One with a
-commit to replay still causes the rollback.
+A [later fix](old-log-rolls-back-prepared.md) covers an old log.
 
 **Test.** `test_start_without_a_log_keeps_a_prepared_transaction`

@@ -169,14 +169,7 @@ def test_unlogged_transaction_does_not_block_the_apply_of_a_recovered_vote(start
     assert cluster.query_database("a", f"{PREPARED_QUERY} WHERE database = current_database()") == []
 
 
-REPLAY_MARK = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="with a commit to replay, the rollback precedes the log's check",
-)
-
-
-@pytest.mark.parametrize("needs_replay", [False, pytest.param(True, marks=REPLAY_MARK)])
+@pytest.mark.parametrize("needs_replay", [False, True])
 def test_old_log_with_an_undecided_vote_keeps_a_prepared_transaction(
     servers,  # noqa: F811
     start_alliance,

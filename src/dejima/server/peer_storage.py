@@ -44,6 +44,7 @@ from dejima.storage.recovery import Recovery, recover_database
 from dejima.storage.replay import (
     check_continuity,
     compute_table_versions,
+    has_schema_commit,
     list_altered_tables,
     list_live_transactions,
     list_replayed_tables,
@@ -238,9 +239,10 @@ class PeerStorage:
                     state = recover_state(read_current_records(self.local))
                     if _is_log_incomplete(state, database.position):
                         transaction_ids.clear()
-                    elif state.position == database.position:
-                        # No apply precedes the check of the log, so their locks can stay until then.
+                    elif state.position == database.position or not _may_change_guards(copy, database):
+                        # They stay until the log has been checked, unless they block its replay.
                         self.unlogged_prepared_ids = transaction_ids
+                        cast("PostgresqlDatabase", adapter).blockers.unlogged_prepared_ids = transaction_ids
                 if self._ends_other_writers and not transaction_ids <= self._unknown_prepared_ids:
                     self._unknown_prepared_ids = transaction_ids
                     raise DatabaseUnavailableError(
@@ -423,6 +425,13 @@ def _is_log_incomplete(state: RecoveredState, database_position: int) -> bool:
     """Return whether the log is empty, fenced or stale, so that it may lack a transaction's commit."""
     identity = state.identity
     return not identity.boot or bool(identity.fence_reason) or state.position < database_position
+
+
+def _may_change_guards(copy: MergedLog, database: ManagedDatabase) -> bool:
+    """Return whether the replay may have to guard a table, which a prepared transaction can prevent."""
+    managed_tables = database.adapter.get_catalog().management_reasons.keys()
+    replayed_tables = list_replayed_tables(copy, database.position)
+    return not replayed_tables <= managed_tables or has_schema_commit(copy, database.position)
 
 
 def _open_mirror(launch: PeerLaunch, identity: TlsIdentity) -> Mirror | None:

@@ -192,6 +192,16 @@ def list_live_transactions(copy: MergedLog, position: int) -> Iterator[str]:
     yield from (record.commit.transaction_id for each in state.prepared.values() for record in each.values())
 
 
+def has_schema_commit(copy: MergedLog, position: int) -> bool:
+    """Return whether a migration or a table image is committed after `position`."""
+    for records in read_records_after(copy, position):
+        state = RecoveredState()
+        for commit in map(state.add_record, records):
+            if commit and state.position > position and (commit.migration or commit.table_image):
+                return True
+    return False
+
+
 def read_records_after(copy: MergedLog, position: int) -> Iterator[list[Record]]:
     """Yield the records of each segment of `MergedLog.select_segments`."""
     for segment in copy.select_segments(position):

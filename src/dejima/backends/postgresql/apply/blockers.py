@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 
+from dejima.backends.postgresql.apply.prepared import roll_back_blocking
 from dejima.backends.postgresql.connection import Connection, build_settings_call
 from dejima.backends.postgresql.errors import describe_cause
 from dejima.backends.postgresql.lock_timeouts import is_lock_timeout
@@ -15,6 +16,8 @@ MAX_APPLY_DELAY_SECONDS = 0.25
 _CHECK_INTERVAL_SECONDS = 0.02
 _BLOCKERS_SQL = """SELECT unnest(pg_blocking_pids(pid)) FROM pg_stat_get_activity($1)
 WHERE wait_event IN ('relation', 'transactionid', 'tuple')"""
+_PREPARED_PID = 0
+"""How `pg_blocking_pids` reports a prepared transaction."""
 _CLASSIFICATION_SECONDS = 0.05
 _HOLDERS_SQL = """SELECT bool_and(usename = session_user)
     AND bool_or(mode = 'RowExclusiveLock' AND xact_start < now() - interval '5 ms')
@@ -36,6 +39,8 @@ class BlockerRemover:
     def __init__(self, url: str, is_trial_backend: Callable[[int], bool]) -> None:
         self.abort_session: Callable[[int], bool] = lambda backend_pid: False
         """Aborts the transaction of the client session with that backend. Returns whether one has it."""
+        self.unlogged_prepared_ids: set[str] = set()
+        """The prepared transactions that the log lacked at the start. Only these may be rolled back."""
         self._url = url
         self._is_trial_backend = is_trial_backend
         self._connection: Connection | None = None
@@ -50,7 +55,9 @@ class BlockerRemover:
             if self._connection is None or self._connection.is_closed():
                 self._connection = Connection(self._url)
             for (pid,) in self._connection.fetch_rows(_BLOCKERS_SQL, writer_pid):
-                if self._is_trial_backend(pid):
+                if pid == _PREPARED_PID:
+                    roll_back_blocking(self._connection, writer_pid, self.unlogged_prepared_ids)
+                elif self._is_trial_backend(pid):
                     self._connection.fetch_rows("SELECT pg_cancel_backend($1)", pid)
                 elif not self.abort_session(pid) and elapsed_seconds >= MAX_APPLY_DELAY_SECONDS:
                     self._connection.fetch_rows("SELECT pg_terminate_backend($1)", pid)

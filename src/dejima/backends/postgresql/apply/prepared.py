@@ -50,6 +50,14 @@ JOIN pg_catalog.pg_class ON pg_class.oid = held.relation AND relpersistence <> '
 
 The second branch selects transactions that wait for a row while their earlier DDL locks a relation.
 """
+_BLOCKING_SQL = f"""WITH locks AS MATERIALIZED (SELECT * FROM pg_catalog.pg_locks)
+SELECT DISTINCT own.* FROM ({_PREPARED_SQL}) AS own
+JOIN pg_catalog.pg_prepared_xacts AS prepared USING (gid)
+JOIN locks AS owner ON owner.transactionid = prepared.transaction AND owner.pid IS NULL
+JOIN locks AS held ON held.virtualtransaction = owner.virtualtransaction AND held.pid IS NULL
+JOIN locks AS waiter ON waiter.pid = $1 AND NOT waiter.granted AND waiter.locktype = held.locktype
+    AND (waiter.transactionid = held.transactionid OR waiter.relation = held.relation)"""
+"""Selects the prepared transactions that hold the lock for which backend $1 waits."""
 _CONSENT_SQL = f"SELECT 1 FROM {OWN_SCHEMA}.metadata WHERE name = 'accepts_partial_commits'"
 """The operator inserts this row. See docs/managed-tables.md."""
 _MAX_DISCARDED_COUNT = 4096
@@ -86,6 +94,16 @@ def cancel_waiting_ddl(connection: Connection) -> None:
         except ServerError as error:
             cause = f"cancel backend {pid}, which waits for a prepared transaction: {describe_cause(error)}"
             logger.warning("start_blocked", extra={"cause": cause})
+
+
+def roll_back_blocking(connection: Connection, writer_pid: int, transaction_ids: Container[str]) -> None:
+    """Roll back those of `transaction_ids` that block the apply in backend `writer_pid`.
+
+    They were aborted: otherwise their locks would have blocked the first apply of that commit too.
+    """
+    for transaction_id, identifier in connection.fetch_rows(_BLOCKING_SQL, writer_pid):
+        if transaction_id in transaction_ids:
+            connection.execute_command(*build_call(f"ROLLBACK PREPARED {quote_text(identifier)}"))
 
 
 def has_prepared_transaction(session: Session) -> bool:
