@@ -83,3 +83,17 @@ CPU time without a remark. A report now says so.
 
 `cluster up` exited 0 at all 76 nodes, **35 s** after the last database was loaded. The idle `dejima verify` compared 272 million view rows in **42 s**.
 `bench report` took 44 to 69 s, against 4 minutes.
+
+## Against b4dd146 on one machine
+
+Three alternating pairs on 32 cores, b4dd146 against 653a1544, with `--apps 4 --dispatchers 2 --fleets 8 --rides-per-vehicle 1`, 12 s each
+and no delay. All verified. The stolen time was at most 0.3%, except where a cell gives it.
+
+| Load | Version | Committed/s | Standard | Hot |
+|---|---|---|---|---|
+| `production --scale 0.1 --rate 1200` | b4dd146 | 889, 757 (10% stolen), 859 | 3,977, 5,310 and 4,058 writes fail | 296/712, 629/infinite, 317/640 |
+| | Now | 1,184, 1,193, 1,172 (3% stolen) | 73/262, 74/302, 163/1,216; none fails | 102/263, 110/300, 241/600 |
+| `minimal --scale 0.02 --rate 2500` | b4dd146 | All | 34/74, 32/72, 54/119 (3% stolen) | 54/101, 51/95, 81/159 |
+| | Now | All | 36/73, 34/68, 49/110 | 55/111, 52/94, 75/162 |
+
+Hot writes are no slower here. The nodes of `minimal` used 133, 129 and 136 CPU seconds before, and 133, 130 and 137 now.
