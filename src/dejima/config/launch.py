@@ -1,5 +1,6 @@
 """Everything that one node process needs, with addresses, paths and secrets resolved."""
 
+import os
 from enum import StrEnum
 from pathlib import Path
 
@@ -76,6 +77,8 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
         """Only on PostgreSQL. By default the first needs a core beside those of the peer and the ports."""
         if not self.database_url.startswith("postgres"):
             return 0
+        if count := os.environ.get("TRIAL_WORKERS"):
+            return int(count)
         configured_count = self.peer.trial_workers
         return (
             min((self.core_count + 1) // 4, MAX_TRIAL_WORKERS)

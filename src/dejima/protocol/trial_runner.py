@@ -166,7 +166,7 @@ class TrialRunner:
 
     def _get_start_time(self) -> float:
         start_times = self._job_start_times
-        if self.is_paused or len(start_times) >= _MAX_JOB_COUNT:
+        if self.is_paused or len(start_times) >= max(_MAX_JOB_COUNT, self.concurrent_job_count):
             return math.inf
         return start_times[-1] + _SLOW_JOB_SECONDS if len(start_times) >= self.concurrent_job_count else 0.0
 

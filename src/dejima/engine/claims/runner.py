@@ -22,7 +22,13 @@ from dejima.engine.backend import Backend
 from dejima.engine.interface import Trial, TrialRequest
 from dejima.model.changes import LockKey, LockSet, Row
 from dejima.model.spans import have_conflict
-from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER, Claim
+from dejima.rules.locks.claims import (
+    IS_INCLUDED_PARAMETER,
+    KEYS_PARAMETER,
+    STRIPE_COUNT_PARAMETER,
+    STRIPE_INDEX_PARAMETER,
+    Claim,
+)
 from dejima.rules.locks.conditions import get_parameter_key
 from dejima.rules.locks.planner import LockPlanner
 from dejima.rules.locks.statements import StatementPlan, format_key_parameter
@@ -32,6 +38,7 @@ from dejima.sql.tree import exp
 
 T = TypeVar("T")
 
+_ALL_ROWS = (0, 1)
 _MAX_OFFSET = 16
 _MAX_UNFILTERED_KEY_COUNT, _MAX_REMEMBERED_KEY_COUNT = 32, 4096
 _OVERLAP_SECONDS = 60.0
@@ -58,6 +65,8 @@ class ClaimRegistry:
         """`Trial.skippable_keys` by the `id` of a running request."""
         self.view_plans: list[tuple[str, Sequence[str], ViewPlan]] = []
         """The group, the key and the view of each shared table."""
+        self.stripe = _ALL_ROWS
+        """The index and the count of the stripes. Claims try the rows of this stripe first."""
         self.pending_count = 0
         """The number of claims that wait for the database, and whose rows are thus unknown."""
         self.key_names: set[str] = set()
@@ -227,6 +236,7 @@ class ClaimRunner(Generic[T]):
         scope = tuple(parameters[name] for name in self._range_parameters)
         rejected_keys = [key for key in skipped_keys if key[0] == name]
         uses_offset = self._needs_key_query and limit < math.inf  # A write sees those of its transaction.
+        stripe = self._registry.stripe
         while True:
             keys = (
                 self._ranges.select_keys(self._registry.list_excluded_keys(request, name), scope)
@@ -235,10 +245,10 @@ class ClaimRunner(Generic[T]):
             with self._reserve_rows(scope, request, int(limit) if uses_offset else 0) as offset:
                 result, claimed_keys = self._try_claim(
                     request,
-                    parameters | bind_filter(keys, False),
+                    parameters | bind_filter(keys, False, stripe),
                     locks,
                     offset,
-                    limit if offset or not accepts_fewer else 0,
+                    limit if offset or stripe != _ALL_ROWS or not accepts_fewer else 0,
                     skipped_groups,
                 )
             self._ranges.record_keys(claimed_keys, scope, is_accepted=result is not None)
@@ -248,7 +258,9 @@ class ClaimRunner(Generic[T]):
                 keys
             )
             if not (new_keys or offset):
-                return None, []
+                if stripe == _ALL_ROWS:
+                    return None, []
+                stripe = _ALL_ROWS
             rejected_keys += new_keys
             uses_offset &= bool(new_keys)
 
@@ -320,7 +332,14 @@ def add_named_parameters(parameters: Any) -> dict[Any, Any]:
     return {key: value for index, value in enumerate(parameters) for key in (index, str(index + 1))}
 
 
-def bind_filter(keys: list[LockKey], is_included: bool) -> dict[str, Any]:
+def bind_filter(
+    keys: list[LockKey], is_included: bool, stripe: tuple[int, int] = _ALL_ROWS
+) -> dict[str, Any]:
     """Return the parameters with which a claim returns only, or never, the rows of `keys`."""
     values = [key[1] if len(key) == 2 else key[1:] for key in keys]
-    return {KEYS_PARAMETER: json.encode(values).decode(), IS_INCLUDED_PARAMETER: is_included}
+    return {
+        KEYS_PARAMETER: json.encode(values).decode(),
+        IS_INCLUDED_PARAMETER: is_included,
+        STRIPE_INDEX_PARAMETER: stripe[0],
+        STRIPE_COUNT_PARAMETER: stripe[1],
+    }

@@ -23,6 +23,8 @@ KEYS_PARAMETER = "_claim_keys"
 """A JSON array of keys. A key of several columns is an array."""
 IS_INCLUDED_PARAMETER = "_claim_is_included"
 """Whether the claim returns only the rows that have those keys, or only the other rows."""
+STRIPE_INDEX_PARAMETER, STRIPE_COUNT_PARAMETER = "_claim_stripe_index", "_claim_stripe_count"
+"""A claim with SKIP LOCKED treats the rows whose key hashes to another stripe as excluded."""
 
 _CLAUSES_AFTER_WHERE = ("order", "limit", "fetch", "for")
 
@@ -107,11 +109,17 @@ class Claim:
         outputs = tokens.get_text(start, sources)
         if selects_keys:
             outputs = f"{outputs}, {key}" if self.select.args.get("order") else f"SELECT {key}"
+        stripe_filter = ""
+        if clause and dialect != "sqlite":  # Inside `coalesce`, it does not change the planner's estimate.
+            stripe_filter = (
+                f" OR (hashint8({columns[0]}) & 1023) % CAST(:{STRIPE_COUNT_PARAMETER} AS integer)"
+                f" <> CAST(:{STRIPE_INDEX_PARAMETER} AS integer)"
+            )
         pieces = [
             outputs,
             tokens.get_text(sources, where),
             f"WHERE ({tokens.get_text(where + 1, tail)}) AND" if where < tail else "WHERE",
-            f"coalesce(({folded_key}) IN ({self._build_key_list(dialect)}), false)",
+            f"coalesce(({folded_key}) IN ({self._build_key_list(dialect)}){stripe_filter}, false)",
             f"= :{IS_INCLUDED_PARAMETER}",
             *(f"AND {condition}" for condition in self.conditions),
             remove_locking_clauses(tokens.get_text(tail, end), dialect),

@@ -40,6 +40,13 @@ class SequenceValues(Struct, gc=False):
     operations: Operations
 
 
+class Stripe(Struct, gc=False):
+    """See `ClaimRegistry.stripe`."""
+
+    index: int
+    count: int
+
+
 class Heartbeat(Struct, gc=False):
     """The first one says that the worker takes jobs."""
 

@@ -54,6 +54,8 @@ class _Worker(AdapterChannel):
                         self._start_job(message)
                     case messages.ObservedNames():
                         self.add_names(message)
+                    case messages.Stripe(index, count):
+                        self.adapter.executor.claims.stripe = index, count
                     case Attachment():
                         self._attach_database(message)
         except Exception as error:
