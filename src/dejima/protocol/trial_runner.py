@@ -100,6 +100,13 @@ class TrialRunner:
             if owner.trace:
                 owner.trace.enter_phase("trial_queue")
 
+    def continue_evaluation(self, owner: LockOwner) -> None:
+        """Like `resume_evaluation`, without waiting until the database is free."""
+        task = self._tasks.get(owner)
+        if task is not None and task.is_suspended:
+            task.is_suspended = False
+            self._advance_task(task, None)
+
     def cancel_evaluation(self, owner: LockOwner) -> None:
         self._tasks.pop(owner, None)
 

@@ -13,6 +13,7 @@ from msgspec import msgpack
 from dejima.config.model import FAILOVER_TIMEOUT_SECONDS, Alliance
 from dejima.config.publication import PUBLISHER_NAME
 from dejima.protocol.interface import ProtocolViolationError
+from dejima.protocol.messages import Decision, Delta, Finished, Proceed, Recheck, RoundGrant, Stalled
 from dejima.runtime.connection import MAX_SEND_BUFFER_BYTES, Connection
 from dejima.runtime.framing import MAX_FRAME_BYTES, NODE_GREETING, Origin, check_greeting, decode_payload
 from dejima.runtime.gossip import GOSSIP_PREFIX, Gossip
@@ -26,6 +27,8 @@ MAX_CONNECTIONS_PER_NODE = 4
 MAX_RESENT_FRAME_COUNT = 256
 MAX_RESENT_FRAME_BYTES = 16 << 10
 _RESERVE_SUFFIX = "/reserve"
+_ATTEMPT_MESSAGES = {Delta, Decision, Finished, Proceed, Recheck, RoundGrant, Stalled}
+_HASH_MULTIPLIER = 0x9E3779B1
 
 logger = logging.getLogger(__name__)
 
@@ -78,6 +81,7 @@ class Transport:
         self._decode_messages = decode_messages
         self._encode_messages = msgpack.Encoder().encode
         self._routes: dict[str, _Route] = {}
+        self._worker_routes: dict[str, list[str]] = {}
         self._is_closed = False
 
     async def start(self, listen_address: str | None, receiver: Receiver) -> None:
@@ -107,6 +111,27 @@ class Transport:
 
     def send_messages(self, node: str, messages: list[Any]) -> None:
         """Send `messages` in one frame, without calling the receiver. They may be lost."""
+        if not (workers := self._worker_routes.get(node)):
+            return self._send_frame(node, messages)
+        frames: dict[str, list[Any]] = {}
+        for message in messages:
+            route_name = node
+            if type(message) in _ATTEMPT_MESSAGES:
+                number = message.header.number if type(message) is Delta else message.number
+                route_name = workers[(number * _HASH_MULTIPLIER >> 32) % len(workers)]
+            frames.setdefault(route_name, []).append(message)
+        for route_name, frame in frames.items():
+            self._send_frame(route_name, frame)
+
+    def _update_worker_routes(self, connection: Connection) -> None:
+        """A worker greets as a replica of a peer that has no standbys."""
+        if connection.origin.replica_index >= 0 and connection.node not in self._alliance.standby_addresses:
+            prefix = connection.node + "/"
+            self._worker_routes[connection.node] = sorted(
+                name for name, route in self._routes.items() if name.startswith(prefix) and route.connections
+            )
+
+    def _send_frame(self, node: str, messages: list[Any]) -> None:
         payload = self._encode_messages(messages)
         if len(payload) > MAX_FRAME_BYTES:
             self._split_frame(node, messages)
@@ -140,6 +165,7 @@ class Transport:
             for older_connection in route.connections.copy():
                 older_connection.abort()
         route.connections.append(connection)
+        self._update_worker_routes(connection)
         for older_connection in route.connections[:-MAX_CONNECTIONS_PER_NODE]:
             older_connection.abort()
         if connection.is_outbound:
@@ -161,7 +187,8 @@ class Transport:
             return self._activate_reserve(connection, check_greeting(payload, NODE_GREETING))
         if connection.origin.epoch:
             self._routes[connection.node].sent_payloads.clear()
-        self._deliver_messages(_get_route_name(connection), decode_payload(self._decode_messages, payload))
+        sender = connection.node if connection.node in self._worker_routes else _get_route_name(connection)
+        self._deliver_messages(sender, decode_payload(self._decode_messages, payload))
 
     def _activate_reserve(self, connection: Connection, origin: Origin) -> None:
         self._routes[_get_route_name(connection)].connections.remove(connection)
@@ -189,6 +216,7 @@ class Transport:
         if connection.is_established:
             route = self._routes[node := _get_route_name(connection)]
             route.connections.remove(connection)
+            self._update_worker_routes(connection)
             if self.gossip is not None:
                 self.gossip.connections.discard(connection)
             if not (route.connections or connection.violation or connection.node == PUBLISHER_NAME):

@@ -1,11 +1,11 @@
 """Evaluates an attempt at a participant: from its inputs to a valid execution with granted locks."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
 
 from dejima.engine.amendments.versions import AMENDMENT_PENDING
-from dejima.engine.interface import Accepted
+from dejima.engine.interface import Accepted, Trial
 from dejima.engine.refusals import TRANSACTION_TOO_LARGE, build_row_limit_error
 from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.cascade import Results
@@ -56,6 +56,8 @@ class Executor:
     _large_trials: LargeTrials
     _stager: Stager
     _propagator: Propagator
+    lock_remotely: Callable[[ParticipantState, Trial], Evaluation[bool]] | None = None
+    """In a worker, returns whether the sequencer has validated and locked a trial. It rules out pipelining."""
 
     def start_evaluation(self, participation: ParticipantState) -> None:
         """Afterwards `participation` becomes executed, failed or locally committed, and owes a vote."""
@@ -132,7 +134,11 @@ class Executor:
         """Return a valid and locked trial of all inputs so far, or None if the attempt has ended."""
         cascade, batch = participation.cascade, participation.header.batch
         client_run = participation.client_run
-        may_follow = self._roster.alliance.settings.pipelining and participation.may_pipeline
+        may_follow = (
+            self._roster.alliance.settings.pipelining
+            and participation.may_pipeline
+            and not self.lock_remotely
+        )
         policy, needs_routing = FollowPolicy(may_follow), not participation.held_locks
         if self._stager.stages:
             self._stager.cancel_stage(participation)
@@ -189,7 +195,9 @@ class Executor:
                     if predecessors:
                         continue
             if (wait := self._waits.lock_run(participation, run)) is None:
-                return run
+                if self.lock_remotely is None or (yield from self.lock_remotely(participation, run.trial)):
+                    return run
+                continue
             seconds = self._clock.now - start_time
             if wait is not Wait.RESUME:
                 yield wait
