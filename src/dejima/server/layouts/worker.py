@@ -54,6 +54,7 @@ class Worker:
     def _replace_components(self, peer: Any) -> None:
         peer._participant._executor.lock_remotely = self._lock_remotely
         peer._participant._release_vote = self._release_vote
+        peer._ranges.route_claim = peer._ranges.route_conflict = lambda *_: False  # It coordinates nothing.
         peer._participant._seal_attempt = lambda participation: None
         peer._attempts.prepare_revision = self._prepare_revision
         peer._attempts.discard_attempt = self._discard_attempt
