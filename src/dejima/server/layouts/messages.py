@@ -48,6 +48,8 @@ class Decide(_Message, tag=3):
     attempt_id: AttemptId
     revision: int
     timestamp: int
+    clock: int
+    """The fastest clock that the worker has heard of. A commit waits until the sequencer's reaches it."""
 
 
 class Discard(_Message, tag=4):

@@ -113,6 +113,7 @@ class Sequencer:
     def _handle_decision(self, request: messages.Decide, _: CallbackChannel) -> None:
         attempt = self._attempts[request.attempt_id]
         attempt.committed = attempt.revisions[request.revision]
+        self._order.observe_clock(request.clock)
         self._order.add_decision(request.attempt_id, request.timestamp)
 
     def _handle_discard(self, request: messages.Discard, _: CallbackChannel) -> None:

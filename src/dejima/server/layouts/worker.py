@@ -135,7 +135,9 @@ class Worker:
         revision, clock = self._attempts.participations[attempt_id].revision, self._peer._clock
         assert revision is not None
         clock.record_decision_time(clock.now - self._vote_times.pop(attempt_id))
-        self.channel.send_message(messages.Decide(attempt_id, revision.record.revision, timestamp))
+        self.channel.send_message(
+            messages.Decide(attempt_id, revision.record.revision, timestamp, self._peer._order.read_clock())
+        )
 
     def _discard_attempt(self, participation: ParticipantState) -> None:
         self._discard_locally(participation)
