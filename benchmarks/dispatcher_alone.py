@@ -10,8 +10,8 @@ import asyncio
 import gc
 import itertools
 import json
-import math
 import logging
+import math
 import multiprocessing
 import os
 import subprocess
@@ -39,10 +39,14 @@ from dejima.protocol.membership.groups import compute_fingerprint
 from dejima.protocol.membership.labels import format_label
 from dejima.runtime.tls import TlsIdentity
 from dejima.runtime.transport import Transport
-from dejima.tools.cluster import get_postgresql_directory, stop_node
+from dejima.tools.cluster import (
+    get_postgresql_directory,
+    start_nodes,
+    start_prepared_nodes,
+    stop_cluster,
+    stop_node,
+)
 from dejima.tools.manifest import RunDirectory, read_manifest
-from dejima.tools.postgresql import stop_server
-from dejima.tools.processes import stop_processes
 from dejima.verification.bench.distributions import compute_zipf_weights, create_sampler
 from dejima.verification.bench.report import compute_percentiles
 
@@ -168,7 +172,7 @@ async def run_stubs(directory: Path, names: list[str], index: int, pipe: Connect
             number = next(numbers)
             sent[number] = bookings[number] = Booking(arrival_time)
             random.choice(apps).send_booking(number, choose_zone())
-        while time.time() < arrival_time + 10 and any(
+        while time.time() < arrival_time + 60 and any(
             each.latency == math.inf and not each.is_refused for each in sent.values()
         ):
             await asyncio.sleep(0.1)
@@ -232,35 +236,46 @@ def verify_rows(directory: Path, vehicles: dict[int, int]) -> bool:
         return all(dict(connection.execute(query).fetchall()) == vehicles for query in queries)
 
 
+def measure_variants(directory: Path, all_cores: list[int]) -> None:
+    manifest = read_manifest(directory)
+    start_prepared_nodes(directory, list(manifest.witnesses))
+    start_nodes(directory, benchmark.DISPATCHER_HOST)
+    names = [name for name in manifest.peers if name.startswith(("app", "fleet"))]
+    context, pipes, vehicles = multiprocessing.get_context("spawn"), [], {}
+    for index in range(PROCESS_COUNT):
+        pipe, child_pipe = context.Pipe()
+        arguments = directory, names[index::PROCESS_COUNT], index, child_pipe
+        context.Process(target=run_stub_process, args=arguments, daemon=True).start()
+        pipes.append(pipe)
+    for variant in sys.argv[3:]:
+        label, tree, core_count, first_rate, *variables = variant.split(",")
+        restart_dispatcher(directory, tree, all_cores[-int(core_count) :], variables)
+        measure_rate(directory, pipes, 200, 0, vehicles)
+        rate, p50_ms = int(first_rate), 0
+        while p50_ms <= P50_LIMIT_MS:
+            step = measure_rate(directory, pipes, rate, WARMUP_SECONDS, vehicles)
+            print(json.dumps({"label": label, **step}), flush=True)
+            rate, p50_ms = round(rate * RATE_FACTOR), step["p50_ms"]
+        print(json.dumps({"label": label, "verified": verify_rows(directory, vehicles)}), flush=True)
+    for pipe in pipes:
+        pipe.send(None)
+    stop_node(directory, DISPATCHER, 9)
+
+
 def main() -> None:
+    """A run without variants only prepares the directory, for one later run."""
     directory, all_cores = Path(sys.argv[1]), sorted(os.sched_getaffinity(0))
-    parameters = benchmark.create_parameters(int(os.environ.get("FLEETS", "60")), float(sys.argv[2]), True)
-    with benchmark.start_split_cluster(parameters, directory, all_cores, all_cores):
-        manifest = read_manifest(directory)
-        names = [name for name in manifest.peers if name != DISPATCHER]
-        stop_processes(map(RunDirectory(directory).get_pid_file, names), 9)
-        stop_server(get_postgresql_directory(manifest.peers[names[0]]), "immediate")
-        os.sync()
-        names = [name for name in names if name.startswith(("app", "fleet"))]
-        context, pipes, vehicles = multiprocessing.get_context("spawn"), [], {}
-        for index in range(PROCESS_COUNT):
-            pipe, child_pipe = context.Pipe()
-            arguments = directory, names[index::PROCESS_COUNT], index, child_pipe
-            context.Process(target=run_stub_process, args=arguments, daemon=True).start()
-            pipes.append(pipe)
-        for variant in sys.argv[3:]:
-            label, tree, core_count, first_rate, *variables = variant.split(",")
-            restart_dispatcher(directory, tree, all_cores[-int(core_count) :], variables)
-            measure_rate(directory, pipes, 200, 0, vehicles)
-            rate, p50_ms = int(first_rate), 0
-            while p50_ms <= P50_LIMIT_MS:
-                step = measure_rate(directory, pipes, rate, WARMUP_SECONDS, vehicles)
-                print(json.dumps({"label": label, **step}), flush=True)
-                rate, p50_ms = round(rate * RATE_FACTOR), step["p50_ms"]
-            print(json.dumps({"label": label, "verified": verify_rows(directory, vehicles)}), flush=True)
-        for pipe in pipes:
-            pipe.send(None)
-        stop_node(directory, DISPATCHER, 9)
+    if not directory.exists():
+        parameters = benchmark.create_parameters(
+            int(os.environ.get("FLEETS", "60")), float(sys.argv[2]), True
+        )
+        with benchmark.start_split_cluster(parameters, directory, all_cores[-8:], all_cores):
+            pass
+    if sys.argv[3:]:
+        try:
+            measure_variants(directory, all_cores)
+        finally:
+            stop_cluster(directory, 9)
 
 
 if __name__ == "__main__":
