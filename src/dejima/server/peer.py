@@ -1,6 +1,7 @@
 """Assembles a peer process."""
 
 import asyncio
+import os
 import time
 from collections.abc import Callable
 from contextlib import closing
@@ -207,6 +208,11 @@ async def start_peer(
         workers = WorkerPool(client_launch, service, apis, driver, storage.local.lock_descriptor)
         resources.push_async_callback(workers.close)
         storage.open_listeners.append(workers.publish_state)
+
+    if layout := os.environ.get("LAYOUT"):
+        from dejima.server.layouts.start import start_layout
+
+        resources.callback(asyncio.create_task(start_layout(layout, peer, managed_database, driver)).cancel)
 
     async def drain() -> None:
         if workers is not None:

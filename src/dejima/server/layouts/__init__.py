@@ -1,0 +1,1 @@
+"""A prototype of a process layout, which LAYOUT in the environment of a peer turns on."""
