@@ -4,8 +4,8 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import islice
 
-from dejima.model.changes import READ, WRITE, LockSet
-from dejima.model.spans import SPAN, ComparedLocks
+from dejima.model.changes import READ, WRITE, LockKey, LockSet
+from dejima.model.spans import HAS_SPANS, SPAN, ComparedLocks
 from dejima.protocol.sequencer.locks import select_missing
 
 _MAX_KEY_COUNT = 50_000
@@ -26,6 +26,10 @@ class CommitHistory:
         """By key name and by READ or WRITE, the position of the last evicted commit with such a lock."""
         self._lock_sets: deque[ComparedLocks] = deque()
         self._key_count = 0
+        self._read_positions: dict[LockKey, int] = {}
+        self._write_positions: dict[LockKey, int] = {}
+        self._index_position = position
+        """Those two have the last position of each key of the commits after this one, which have no span."""
 
     def begin_trial(self) -> int:
         """Keep the lock sets of later commits until `end_trial`, and return the position."""
@@ -37,6 +41,14 @@ class CommitHistory:
 
     def add_commit(self, locks: LockSet) -> None:
         self.position += 1
+        if HAS_SPANS in locks or len(self._write_positions) + len(self._read_positions) > _MAX_KEY_COUNT:
+            self._read_positions, self._write_positions, self._index_position = {}, {}, self.position
+        else:
+            for key, mode in locks.items():
+                if mode & READ:
+                    self._read_positions[key] = self.position
+                if mode & WRITE:
+                    self._write_positions[key] = self.position
         self._lock_sets.appendleft(ComparedLocks(locks))
         self._key_count += len(locks) + 1
         while self._key_count > (_MAX_KEY_COUNT if self.reader_count else _MAX_IDLE_KEY_COUNT):
@@ -61,6 +73,13 @@ class CommitHistory:
             locks = select_missing(locks, protected)
         if snapshot_position < self._start_position:
             return any(locks.values())
+        if snapshot_position >= self._index_position and not (ignored or HAS_SPANS in locks):
+            reads, writes = self._read_positions, self._write_positions
+            return any(
+                (mode & READ and writes.get(key, 0) > snapshot_position)
+                or (mode & WRITE and reads.get(key, 0) > snapshot_position)
+                for key, mode in locks.items()
+            )
         if commit_count > len(self._lock_sets) and any(
             self._evicted_positions.get((name, WRITE if mode == READ else READ), 0) > snapshot_position
             for name, mode in _iterate_name_modes(locks)
