@@ -9,6 +9,7 @@ that their members have accepted (model/range_batches.pml, journal/range-batches
 """
 
 import math
+import os
 from collections import deque
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
@@ -33,7 +34,7 @@ from dejima.protocol.attempts.participant_state import Failure, ParticipantState
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.delivery import Delivery
-from dejima.protocol.contention.ranges import STALL_TICKS, ClaimedRange, ClaimedRanges
+from dejima.protocol.contention.ranges import HUB_KEY, STALL_TICKS, ClaimedRange, ClaimedRanges
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Batch, Delta, Finished, Progress
 from dejima.protocol.outbox import Outbox
@@ -41,11 +42,12 @@ from dejima.protocol.refusals import create_transfer_refusal
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.retries import BATCH_DEPENDENT_CODES
 
-MAX_BATCH_SIZE = 32
-_MAX_COLLECTING_COUNT = 3
+MAX_BATCH_SIZE = int(os.environ.get("BATCH_SIZE", "32"))
+_MAX_COLLECTING_COUNT = int(os.environ.get("HUB_BATCHES", "3"))
+_MAX_PRIVATE_COUNT = int(os.environ.get("TRIAL_WORKERS", "1"))
 _MIN_OVERLOAD_COUNT = _MAX_COLLECTING_COUNT * MAX_BATCH_SIZE
 """A shorter queue is late because a member is slow, and empties with the next batches."""
-_BATCH_INTERVAL_SECONDS = 0.008
+_BATCH_INTERVAL_SECONDS = int(os.environ.get("BATCH_MS", "8")) / 1000
 """While a batch collects votes. Each batch is proposed a round of the witnesses after the one before it."""
 _MAX_SUBSTITUTION_COUNT = 2
 """After this many refused batches in a row, all steps behind the first refused one become probes."""
@@ -140,9 +142,13 @@ class RangeQueue(BatchPolicy):
         """Start the next batch if it is due. Return when to call this again, apart from other events."""
         scheduler, now = self._scheduler, self._scheduler.clock.now
         phases = [attempt.phase for attempt in self.batches]
-        if CoordinatorPhase.PRIVATE in phases or not scheduler.ranges.may_start_trial(self._range):
+        if phases.count(
+            CoordinatorPhase.PRIVATE
+        ) >= _MAX_PRIVATE_COUNT or not scheduler.ranges.may_start_trial(self._range):
             return math.inf
-        if collecting_count := phases.count(CoordinatorPhase.COLLECTING):
+        if collecting_count := phases.count(CoordinatorPhase.COLLECTING) + phases.count(
+            CoordinatorPhase.PRIVATE
+        ):
             if collecting_count >= _MAX_COLLECTING_COUNT:
                 return math.inf
             if now < self._next_start_time and len(self.waiting) < MAX_BATCH_SIZE:
@@ -213,7 +219,7 @@ class RangeQueue(BatchPolicy):
     def handle_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:
         later = list(takewhile(lambda other: other is not attempt, reversed(self.batches)))
         writes = self.batches.pop(attempt)
-        for other in later:
+        for other in () if self._range.key is HUB_KEY else later:
             if other.phase is not CoordinatorPhase.PROPOSED:
                 self.waiting.extendleft(reversed(self.batches[other].values()))
                 self.batches[other] = {}

@@ -5,6 +5,7 @@ of different ranges never wait for each other here. Any other key for which many
 shared rows wait, such as a table or a private counter, counts as a range too (journal/range-batches.md).
 """
 
+import os
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -23,6 +24,9 @@ from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
 
+HUB_KEY: LockKey = ("hub",)
+"""The queue of a hub that batches every write. Its batches do not follow each other."""
+_IS_HUB = "HUB_BATCHES" in os.environ
 _MIN_CONTENDED_COUNT = 2
 """With this many undecided claims, each further one would wait for another round of the witnesses."""
 _MIN_RIVAL_COUNT = 3
@@ -101,6 +105,13 @@ class ClaimedRanges:
 
     def route_claim(self, participation: ParticipantState, steps: Iterable[Step | None]) -> bool:
         """Return whether the first trial of `participation`, with `steps`, needs `wait_for_range`."""
+        if participation.range_key is HUB_KEY:
+            participation.range_key = None
+            return False
+        if _IS_HUB and participation.transferable_delta:
+            if not self._transfer_write(self._get_range(HUB_KEY), participation, is_claim=True):
+                self._attempts.fail_attempt(participation, Failure())  # Its writes return one by one.
+            return True
         key = participation.range_key or self._estimator.find_claimed_range(filter(None, steps))
         if key is None:
             return False
