@@ -226,6 +226,7 @@ class Transaction:
         """Return whether the peer must commit the transaction. This or `finish_capture` reads the key."""
         if self.transcript.is_repetition():
             return True
+        self.effects.holds_locks |= any(op[0] in ("booking", "ride") and op[1] is None for op in self._operations)
         if self._operations and self._only_changes_rows():
             self._reads_key_at_rollback = True
             return True
