@@ -30,7 +30,7 @@ from dejima.backends.postgresql.sessions.planning import SessionPlanner
 from dejima.backends.postgresql.sessions.recording import SCRIPT_SETTINGS
 from dejima.backends.postgresql.sessions.role_code import ROLE_QUERIES, describe_refusal
 from dejima.backends.postgresql.sessions.roles import verify_role
-from dejima.backends.postgresql.sessions.runner import SessionRunner, commit_statements, prepare_statements
+from dejima.backends.postgresql.sessions.runner import SessionRunner, prepare_statements, run_calls
 from dejima.backends.postgresql.sessions.statements import (
     SessionStatement,
     StatementClassifier,
@@ -355,10 +355,8 @@ class SessionDatabase:
             return False
         loan.has_committed = False
         if loan.is_open and not loan.is_in_use:
-            replay = self._list_replay_statements(_list_added_operations(loan, commit))
             with _use_loan(loan):
-                settings = self._settings | {"lock_timeout": "0"}
-                loan.has_committed = commit_statements(loan.connection, [*statements, *replay], settings)
+                run_calls(loan.connection, [ROLLBACK])
         loan.is_open = False
         return loan.has_committed
 
