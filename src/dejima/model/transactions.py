@@ -113,3 +113,5 @@ class Outcome(Struct, omit_defaults=True, gc=False):
     Empty for any other outcome, and for a repeated key.
     """
     amendments: tuple[AmendedRow, ...] = ()
+    is_repetition: bool = False
+    """Set only for a session whose idempotency key already had a transaction, so its own was discarded."""

@@ -20,7 +20,7 @@ from dejima.frontends.postgresql_relay.migration import Migration
 from dejima.frontends.postgresql_relay.state import SessionState
 from dejima.frontends.postgresql_relay.transaction import Transaction
 from dejima.frontends.tokens import WRITE_ACCESS
-from dejima.model.transactions import Outcome, Refusal, Status
+from dejima.model.transactions import Outcome, Refusal
 from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.sql import wire
 
@@ -130,10 +130,6 @@ class Committer:
         work.connection_id = self._backend.process_id if stays_open else None
         work.snapshot_position = locks.snapshot_position if has_one_snapshot else None
         self._backend.has_prepared = False
-        if key:
-            earlier = await self._context.service.get_outcome(key)
-            if earlier is not None and earlier.status in (Status.COMMITTED, Status.PENDING):
-                await self._channel.run_calls(_DISCARD_SEQUENCES)
         if stays_open:
             await acquire_commit_locks(transaction, self._state, work.operations)
         if locks.error is not None:
@@ -145,6 +141,8 @@ class Committer:
             partial(self._context.service.commit_session, locks.take_session(), work, key or None)
         )
         has_committed = await self._reclaim_backend() if stays_open else None
+        if outcome.is_repetition:
+            self._backend.deferred_calls["sequences"] = _DISCARD_SEQUENCES
         if outcome.error is not None and outcome.error.code == PREPARE_REFUSED:
             raise _build_prepare_error(effects.exempt_table, outcome.error)
         try:

@@ -4,6 +4,8 @@ import math
 from dataclasses import dataclass
 from functools import partial
 
+from msgspec.structs import replace
+
 from dejima.model.transactions import Outcome, Refusal, Status
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.coordinator_state import Failed
@@ -87,7 +89,9 @@ class ClientRequests:
             self._transactions.runnable.append(transaction)
 
     def _repeat_transaction(self, earlier: Transaction | StoredResult, transaction: Transaction) -> None:
-        reply = transaction.waiters[0][1]
+        deadline, reply = transaction.waiters[0]
+        if transaction.session is not None:
+            transaction.waiters[0] = deadline, (reply := partial(_report_repetition, reply))
         self._release_session(transaction)
         fingerprint = earlier.fingerprint
         if not transaction.fingerprint.startswith(fingerprint) and transaction.key_digest != fingerprint:
@@ -159,3 +163,7 @@ class ClientRequests:
                     Status.UNAVAILABLE, "lock_holder_unresolved", message, holder.header.coordinator
                 )
         return None
+
+
+def _report_repetition(reply: ReplyCallback, outcome: Outcome) -> None:
+    reply(replace(outcome, is_repetition=True))
