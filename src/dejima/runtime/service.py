@@ -112,7 +112,22 @@ class SessionService(Protocol):
     ) -> None:
         """Commit `captured`, or with None the statements of `execute_in_session`, and close the session."""
 
-    def close_session(self, session_id: int) -> None: ...
+    def try_commit_session(
+        self,
+        session_id: int,
+        locks: LockSet,
+        lock_reply: ReplyCallback,
+        captured: Captured,
+        idempotency_key: str | None,
+        reply: Callable[[Outcome | None], None],
+    ) -> None:
+        """Request `locks` without a timeout, and call `commit_session` if they are granted at once.
+
+        Otherwise `reply` gets None, and `lock_reply` later gets the answer to that request.
+        """
+
+    def close_session(self, session_id: int) -> None:
+        """This does nothing once the session's commit has begun."""
 
 
 class PeerService(DataService, SessionService, Protocol):

@@ -1,6 +1,7 @@
 """The `PeerService` of a real process."""
 
 import asyncio
+import math
 import re
 import uuid
 from collections.abc import Callable
@@ -216,6 +217,20 @@ class RunningPeer:
         self._call_peer(
             self._peer.commit_session, session_id, captured, idempotency_key, reply, time(), refusal
         )
+
+    def try_commit_session(
+        self,
+        session_id: int,
+        locks: LockSet,
+        lock_reply: ReplyCallback,
+        captured: Captured,
+        idempotency_key: str | None,
+        reply: Callable[[Outcome | None], None],
+    ) -> None:
+        if self.acquire_statement_locks(session_id, locks, None, lock_reply, math.inf):
+            self.commit_session(session_id, captured, idempotency_key, reply)
+        else:
+            reply(None)
 
     def close_session(self, session_id: int) -> None:
         self._call_peer(self._peer.close_session, session_id, time())

@@ -10,7 +10,9 @@ from tests.support.clusters import run_command
 def pytest_generate_tests(metafunc):
     """Workers serve the SQL port. Where locks and commits matter, the peer process serves a second run."""
     if "worker_count" in metafunc.fixturenames:
-        has_second_run = metafunc.module.__name__.endswith(("test_transactions", "test_commit_locks"))
+        has_second_run = metafunc.module.__name__.endswith(
+            ("test_transactions", "test_commit_locks", "test_row_locks")
+        )
         metafunc.parametrize("worker_count", [2, 0] if has_second_run else [2], scope="module")
 
 

@@ -16,6 +16,7 @@ from dejima.frontends.pgwire.errors import FatalError, SqlError, check_outcome
 from dejima.frontends.postgresql_relay.channel import BackendLostError, Channel
 from dejima.frontends.postgresql_relay.commit_locks import acquire_commit_locks
 from dejima.frontends.postgresql_relay.idempotency import RepeatedKeyError, get_responses
+from dejima.frontends.postgresql_relay.locking import TransactionLocks
 from dejima.frontends.postgresql_relay.migration import Migration
 from dejima.frontends.postgresql_relay.state import SessionState
 from dejima.frontends.postgresql_relay.transaction import Transaction
@@ -37,6 +38,7 @@ _DISCARD_SEQUENCES = wire.build_call(b"DISCARD SEQUENCES")
 _FIND_TRANSACTION_ID = wire.build_call(
     b"SELECT WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL"
 )
+_OptionalReply = Callable[[Outcome | None], None]
 
 
 def _remove_values(outcome: Outcome) -> Outcome:
@@ -137,9 +139,7 @@ class Committer:
         if stays_open:
             self._is_lent = True
             self._state.database.lend_connection(self._backend, work.operations)
-        outcome = await self.wait_for_outcome(
-            partial(self._context.service.commit_session, locks.take_session(), work, key or None)
-        )
+        outcome = await self._submit_commit(locks, work, key or None)
         has_committed = await self._reclaim_backend() if stays_open else None
         if outcome.is_repetition:
             self._backend.deferred_calls["sequences"] = _DISCARD_SEQUENCES
@@ -159,6 +159,15 @@ class Committer:
             if transcript.responses is not None and not transcript.is_sent and get_responses(outcome.results):
                 raise RepeatedKeyError(outcome.results)
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPETITION_MESSAGE, "status=committed")
+
+    async def _submit_commit(self, locks: TransactionLocks, work: Captured, key: str | None) -> Outcome:
+        if locks.deferred:
+            if (outcome := await self._wait_for_reply(partial(locks.try_commit, work, key))) is not None:
+                return outcome
+            await locks.confirm_locks()
+        return await self.wait_for_outcome(
+            partial(self._context.service.commit_session, locks.take_session(), work, key)
+        )
 
     async def _commit_migration(self, transaction: Transaction, migration: Migration) -> None:
         protection.check_protections(
@@ -190,19 +199,25 @@ class Committer:
             check_outcome(await self.wait_for_outcome(run_migration))
 
     async def wait_for_outcome(self, submit: Callable[[ReplyCallback], None]) -> Outcome:
+        outcome = await self._wait_for_reply(submit)
+        assert outcome is not None
+        return outcome
+
+    async def _wait_for_reply(self, submit: Callable[[_OptionalReply], None]) -> Outcome | None:
         start_time = time.monotonic()
 
-        def record_outcome(reply: ReplyCallback, outcome: Outcome) -> None:
-            self._is_lent, self._state.last_transaction_id = False, outcome.transaction_id
-            self._context.record_outcome(outcome, start_time)
-            if self._on_outcome is not None:
-                self._on_outcome()
+        def record_outcome(reply: _OptionalReply, outcome: Outcome | None) -> None:
+            if outcome is not None:
+                self._is_lent, self._state.last_transaction_id = False, outcome.transaction_id
+                self._context.record_outcome(outcome, start_time)
+                if self._on_outcome is not None:
+                    self._on_outcome()
             reply(outcome)
 
-        outcome: Outcome = await self._channel.wait_for_reply(
+        outcome: Outcome | None = await self._channel.wait_for_reply(
             lambda reply: submit(partial(record_outcome, reply))
         )
-        return _remove_values(outcome) if self._backend.role else outcome
+        return _remove_values(outcome) if outcome and self._backend.role else outcome
 
     async def _reclaim_backend(self) -> bool | None:
         """End the backend's transaction. Return whether the apply committed it, or None if it did not try."""

@@ -15,6 +15,7 @@ from dejima.frontends.postgresql_relay.channel import Channel
 from dejima.frontends.postgresql_relay.values import OPAQUE_VALUE, ValueDecoder
 from dejima.model.changes import WRITE, LockSet, merge_locks
 from dejima.model.transactions import Outcome, Refusal
+from dejima.protocol.interface import Captured
 from dejima.runtime.service import IMMEDIATE_GRANT, SessionService
 from dejima.sql import wire
 
@@ -90,6 +91,20 @@ class TransactionLocks:
         session_id, self.session_id = self.open_session(), None
         return session_id
 
+    def try_commit(self, work: Captured, key: str | None, reply: Callable[[Outcome | None], None]) -> None:
+        """Send `deferred` together with the commit. After a `reply` of None, call `confirm_locks`."""
+        assert not self.is_waiting
+        locks, self.deferred, self.is_waiting = self.deferred, {}, True
+
+        def handle_outcome(outcome: Outcome | None) -> None:
+            if outcome is not None:
+                self.session_id, self.is_waiting = None, False
+            reply(outcome)
+
+        self._service.try_commit_session(
+            self.open_session(), locks, self._handle_reply, work, key, handle_outcome
+        )
+
     def inherit_locks(self, previous: "TransactionLocks", age_seconds: float) -> None:
         """Continue the run `previous`, which lost a conflict."""
         self.age_seconds, self.inherited, self.has_waited = age_seconds, previous.held, True
@@ -121,7 +136,7 @@ class TransactionLocks:
         elif waits:
             await self.acquire_row_locks(locks, read_position)
         else:
-            await self._wait_for_grant()
+            await self.wait_for_grant()
             self._send_request(locks, read_position, math.inf, has_locked_rows=True)
         merge_locks(self.held, locks)
 
@@ -132,10 +147,10 @@ class TransactionLocks:
 
     async def confirm_locks(self) -> None:
         """Wait until all of `held` is granted."""
-        await self._wait_for_grant()
+        await self.wait_for_grant()
         if self.deferred:
             self.request_deferred_locks()
-            await self._wait_for_grant()
+            await self.wait_for_grant()
 
     async def acquire_row_locks(self, locks: LockSet, read_position: int | None) -> None:
         """Like `acquire_locks`, after the statement that needs them has run."""
@@ -146,14 +161,14 @@ class TransactionLocks:
     ) -> None:
         """Wait for `locks`. With `read_position`, fail if a later commit has changed what they cover."""
         if locks := self._select_missing(locks):
-            await self._wait_for_grant()
+            await self.wait_for_grant()
             deferred = self.deferred
             self._send_request(locks, read_position, self.timeout_seconds, has_locked_rows=has_locked_rows)
             inherited, self.inherited = self.inherited, locks
             await self._wait_for_reply()
             if self.is_waiting:
                 await self._withdraw_request(deferred)
-            await self._wait_for_grant()
+            await self.wait_for_grant()
             self.inherited = inherited
             merge_locks(self.held, locks)
         if self.error is not None:
@@ -183,7 +198,7 @@ class TransactionLocks:
         self._aborts_on_refusal, self._channel.backend.abort_if_blocked = True, None
         self._service.cancel_session_request(self.open_session())
 
-    async def _wait_for_grant(self) -> None:
+    async def wait_for_grant(self) -> None:
         """Wait for the answer to the last request, and raise its refusal once.
 
         A cancellation leaves the request pending, because the rows of earlier statements need its locks.

@@ -658,10 +658,14 @@ class Transaction:
         )
 
     async def finish_capture(self, *, rolls_back: bool) -> list[Operation]:
-        """Return the operations that no subtransaction undid. With `rolls_back`, many stay compressed."""
+        """Return the operations that no subtransaction undid.
+
+        With `rolls_back`, many stay compressed, and the deferred locks are left to the commit.
+        """
         capture = self._backend.capture
         queries = [SHOW_ISOLATION, SHOW_KEY] if self._reads_key_at_rollback else [SHOW_ISOLATION]
-        self.locks.request_deferred_locks()  # The peer and the server then work at the same time.
+        if not rolls_back:
+            self.locks.request_deferred_locks()  # The peer and the server then work at the same time.
         if rolls_back and not (self.effects.has_savepoints or self.effects.needs_confirmation):
             rows = await self._channel.run_calls(*queries, ROLLBACK)
             operations = self._operations
@@ -677,7 +681,7 @@ class Transaction:
         if self.effects.assumes_new_snapshots and not (rows[0][0] or b"").startswith(b"read"):
             self._state.forget_modes()
             raise StepError("conflict", "the default isolation level has changed", status=Status.OVERLOADED)
-        await self.locks.confirm_locks()
+        await (self.locks.wait_for_grant() if rolls_back else self.locks.confirm_locks())
         if rolls_back and len(operations) > MAX_UNPACKED_COUNT:
             return cast(list[Operation], operations)  # `Step.replay` is only measured, iterated and sliced.
         return operations.expand(MemoryBudget(capture.budget.max_bytes))

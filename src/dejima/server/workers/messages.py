@@ -125,7 +125,7 @@ class SessionAbort(_Message, tag=16):
 
 
 class SessionCommit(_Message, tag=17):
-    """Ends with `WriteOutcome`."""
+    """Ends with `WriteOutcome`, or with an `Answer` of None if `pickled_locks` are not granted at once."""
 
     request_id: int
     session_id: int
@@ -133,6 +133,8 @@ class SessionCommit(_Message, tag=17):
     idempotency_key: str | None
     sequence_names: list[str]
     """Additions to `SequenceTracker.logged_names`."""
+    pickled_locks: bytes | None
+    """Set for `SessionService.try_commit_session`."""
 
 
 class SessionClose(_Message, tag=18):

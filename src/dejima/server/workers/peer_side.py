@@ -144,20 +144,38 @@ class ChannelToWorker(Channel):
     async def _answer_outcome_query(self, query: messages.OutcomeQuery) -> None:
         self._send_answer(query.request_id, await self._service.get_outcome(query.idempotency_key))
 
+    def _commit_session(self, commit: messages.SessionCommit, now: float) -> None:
+        service, session_id = self._service, self._session_ids.pop(commit.session_id)
+        if commit.sequence_names:
+            service.get_postgresql_adapter().store.sequences.logged_names.update(commit.sequence_names)
+
+        def reply(outcome: Outcome | None) -> None:
+            if outcome is None:
+                self._session_ids[commit.session_id] = session_id
+                self._send_answer(commit.request_id, None)
+            else:
+                self._send_outcome(commit.request_id, now, outcome)
+
+        captured, key = pickle.loads(commit.pickled_captured), commit.idempotency_key
+        if commit.pickled_locks is None:
+            service.commit_session(session_id, captured, key, reply)
+        else:
+            lock_reply = partial(self._send_lock_reply, commit.session_id)
+            service.try_commit_session(
+                session_id, pickle.loads(commit.pickled_locks), lock_reply, captured, key, reply
+            )
+
     def _handle_session_request(self, message: messages.SessionRequest, now: float) -> None:
         service = self._service
         match message:
             case messages.SessionBegin(session_id, age_seconds):
                 on_abort = partial(self._send_abort, session_id)
                 self._session_ids[session_id] = service.begin_session(on_abort, age_seconds)
-            case messages.SessionCommit(request_id, session_id, captured, key, sequence_names):
-                if sequence_names:
-                    service.get_postgresql_adapter().store.sequences.logged_names.update(sequence_names)
-                reply = partial(self._send_outcome, request_id, now)
-                service.commit_session(self._session_ids.pop(session_id), pickle.loads(captured), key, reply)
+            case messages.SessionCommit():
+                self._commit_session(message, now)
             case messages.LockCancellation(session_id):
                 service.cancel_session_request(self._session_ids[session_id])
-            case messages.SessionClose(session_id):
+            case messages.SessionClose(session_id) if session_id in self._session_ids:
                 service.close_session(self._session_ids.pop(session_id))
             case messages.Migration(request_id, arguments):
                 script, read_locks, position = pickle.loads(arguments)

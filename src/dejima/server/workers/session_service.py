@@ -4,6 +4,7 @@ import asyncio
 import logging
 import pickle
 import re
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import count
 from typing import TYPE_CHECKING
@@ -131,12 +132,41 @@ class WorkerSessionService:
         self, session_id: int, captured: Captured | None, idempotency_key: str | None, reply: ReplyCallback
     ) -> None:
         self._forget_session(session_id)
+        self._send_commit(session_id, captured, idempotency_key, None, reply)
+
+    def try_commit_session(
+        self,
+        session_id: int,
+        locks: LockSet,
+        lock_reply: ReplyCallback,
+        captured: Captured,
+        idempotency_key: str | None,
+        reply: Callable[[Outcome | None], None],
+    ) -> None:
+        def handle_outcome(outcome: Outcome | None) -> None:
+            if outcome is not None:
+                self._forget_session(session_id)
+            reply(outcome)
+
+        self._lock_callbacks[session_id] = lock_reply
+        self._send_commit(session_id, captured, idempotency_key, pickle.dumps(locks), handle_outcome)
+
+    def _send_commit(
+        self,
+        session_id: int,
+        captured: Captured | None,
+        key: str | None,
+        pickled_locks: bytes | None,
+        reply: ReplyCallback,
+    ) -> None:
         names = self._adapter.store.sequences.logged_names if self._adapter else ()
         new_names = list(names) if len(names) > self._reported_sequence_count else []
         self._reported_sequence_count = len(names)
         request_id = self._worker.register_reply(reply)
         self._worker.send_message(
-            messages.SessionCommit(request_id, session_id, pickle.dumps(captured), idempotency_key, new_names)
+            messages.SessionCommit(
+                request_id, session_id, pickle.dumps(captured), key, new_names, pickled_locks
+            )
         )
 
     def close_session(self, session_id: int) -> None:
@@ -173,5 +203,5 @@ class WorkerSessionService:
         run_in_lane(call_method).add_done_callback(send_result)
 
     def _forget_session(self, session_id: int) -> None:
-        del self._abort_callbacks[session_id]
+        self._abort_callbacks.pop(session_id, None)
         self._lock_callbacks.pop(session_id, None)
