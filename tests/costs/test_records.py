@@ -64,6 +64,7 @@ class Writer:
 
     def book_ride_interactively(self):
         parameters = self._create_ride()
+        self._session.execute(f"SET dejima.idempotency_key = '{uuid4().hex}'")
         with self._session.transaction():
             for kind in ("lock_rider", "book", "insert_note"):
                 [sql] = get_statements(APP_SCHEMA, kind)
