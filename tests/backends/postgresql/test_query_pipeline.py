@@ -179,3 +179,15 @@ def test_row_past_the_result_limit_is_refused_before_it_is_decoded(
     client.member.run_steps(steps)  # It loses its connection, so the protocol would repeat it.
     codes = [step.refusal and step.refusal.code for step in client.member.run_steps(steps).steps]
     assert codes == [None, "result_too_large", None]
+
+
+def test_large_row_that_arrived_with_an_earlier_one_is_not_decoded(postgresql_url, monkeypatch):
+    """One read can bring both rows. Here the second is small enough to be in the first's packet."""
+    monkeypatch.setattr("dejima.backends.postgresql.connection.MAX_RESULT_BYTES", 100)
+    member = Member(postgresql_url, SCHEMA)
+    step = build_step(Statement("SELECT repeat('x', n) FROM unnest(ARRAY[0, 200]) AS n", {}))
+
+    with closing(member):
+        [result] = member.run_steps([step]).steps
+
+    assert result.refusal and result.refusal.code == "result_too_large"

@@ -416,8 +416,9 @@ class Connection:
         try:
             if collect_rows and command.decoders:
                 self.libpq.set_single_row_mode()
-                self._limit = InputLimit(MAX_RESULT_BYTES * (2 if _BYTEA_OID in command.type_oids else 1))
-                return collect_rows(self._stream_rows(command)), self._row_count
+                max_row_bytes = MAX_RESULT_BYTES * (2 if _BYTEA_OID in command.type_oids else 1)
+                self._limit = InputLimit(max_row_bytes)
+                return collect_rows(self._stream_rows(command, max_row_bytes)), self._row_count
             rows: list[Row] = []
             while (result := self._read_result()) is not None:
                 if command.decoders:
@@ -483,16 +484,16 @@ class Connection:
             raise queued_error
         return True
 
-    def _stream_rows(self, command: Command) -> Iterator[Row]:
-        limit, result = self._limit, self._read_result()
-        if result is not None:
+    def _stream_rows(self, command: Command, max_row_bytes: int) -> Iterator[Row]:
+        if (result := self._read_result()) is not None:
             check_columns(command, result)
         while result is not None:
-            # `InputLimit` misses a buffer in reused memory. Only a row that needed a wait can be large.
-            if self._limit is not limit and (limit := self._limit) and result.ntuples:
-                values = (result.get_value(0, index) or b"" for index in range(result.nfields))
-                if sum(map(len, values)) > limit.max_message_bytes:
-                    raise build_result_limit_error()
+            # `InputLimit` misses a buffer in reused memory, which one read can fill with several rows.
+            row_bytes = 0
+            for index in range(result.nfields if result.ntuples else 0):
+                row_bytes += len(result.get_value(0, index) or b"")
+            if row_bytes > max_row_bytes:
+                raise build_result_limit_error()
             yield from decode_rows(command, result)
             result = self._read_result()
 
