@@ -3,6 +3,7 @@
 import gzip
 import os
 from contextlib import suppress
+from itertools import groupby
 from pathlib import Path
 
 import pytest
@@ -106,13 +107,15 @@ def test_backup_is_replayed_from_two_damaged_archives(
     cluster, backup = start_and_release_note(start_alliance, tmp_path, mirror)
     cluster.start_node("a")
     commit_and_release_note(cluster, 2)
-    paths = [
+    paths = sorted(
         path
         for path in cluster.directory.rglob("log/*.gz")
         if BODY.encode() in gzip.decompress(path.read_bytes())
-    ]
-    first, _, _, last = sorted(paths)  # Each archive loses another note.
-    for path in (first, last):
+    )
+    # A note is in several segments if one ends during its commit.
+    first_copy, second_copy = (list(each) for _, each in groupby(paths, lambda path: path.parent))
+    assert first_copy[0].name < second_copy[-1].name
+    for path in (first_copy[0], second_copy[-1]):  # Each archive loses another note.
         path.unlink() if is_deleted else path.write_bytes(path.read_bytes()[:-20])
 
     assert restore_and_list_notes(cluster, backup) == [(BODY,), (BODY,)]
