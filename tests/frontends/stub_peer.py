@@ -190,6 +190,9 @@ class StubPeer:
     async def wait_until_current(self):
         """The stub has no other process."""
 
+    def is_current(self):
+        return True
+
     def is_ready(self):
         return self.status.state == "ready"
 

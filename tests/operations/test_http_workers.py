@@ -1,5 +1,6 @@
 """A peer whose HTTP port is served by a worker process."""
 
+import json
 import resource
 import signal
 import socket
@@ -67,6 +68,32 @@ def test_worker_reads_every_committed_write_without_its_peer(cluster):
         cluster.commit_transaction(origin, INCREMENT)
         with pause_peer(cluster):
             assert cluster.query_rows("a", SELECT_VALUE) == [(expected_value,)]
+
+
+def test_worker_that_lags_behind_a_reload_accepts_the_new_token(cluster):
+    url, worker = httpx.URL(cluster.manifest.peers["a"].http_url), get_worker(cluster)
+    headers = {"Authorization": f"Bearer {invoke_command('token', 'create', cluster.directory, 'a')}"}
+
+    with closing(HTTPConnection(url.host, url.port, timeout=TIMEOUT_SECONDS)) as connection:
+
+        def send_query():
+            connection.request("POST", "/v1/query", json.dumps({"sql": SELECT_VALUE}), headers)
+
+        def read_status_code():
+            with connection.getresponse() as response:
+                response.read()
+                return response.status
+
+        send_query()
+        assert read_status_code() == 401
+        worker.suspend()
+        try:
+            wait_until(lambda: worker.status() == psutil.STATUS_STOPPED)
+            send_query()  # The worker finds this request before the peer's message.
+            assert cluster.reload_node("a") == "credentials_reloaded"
+        finally:
+            worker.resume()
+        assert read_status_code() == 200
 
 
 def test_values_and_stored_outcomes_cross_the_channel_unchanged(cluster):

@@ -4,7 +4,6 @@ import psycopg
 import pytest
 
 from tests.support.alliances import create_item_alliance
-from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
 
 
@@ -27,7 +26,7 @@ def test_sighup_adds_and_revokes_tokens(start_alliance, tmp_path, worker_count):
         token_file.write_text(token_file.read_text().replace(old_token, ""))
         assert cluster.reload_node("a") == "credentials_reloaded"
         tokens = old_token, write_token, read_token, cluster.manifest.peers["a"].token
-        wait_until(lambda: list(map(get_status_code, tokens)) == [401, 200, 403, 200])
+        assert list(map(get_status_code, tokens)) == [401, 200, 403, 200]
         with pytest.raises(psycopg.OperationalError):
             session.execute("SELECT 1")
 

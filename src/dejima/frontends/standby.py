@@ -38,6 +38,12 @@ class StandbyService:
     def is_ready(self) -> bool:
         return False
 
+    def is_current(self) -> bool:
+        return True
+
+    async def wait_until_current(self) -> None:
+        pass
+
 
 async def start_standby_api(launch: PeerLaunch, resources: AsyncExitStack) -> DataContext:
     """Serve the ports until `resources` close."""

@@ -47,6 +47,12 @@ class DataService(Protocol):
     def is_ready(self) -> bool:
         """Whether this process may answer reads."""
 
+    def is_current(self) -> bool:
+        """Return whether this process knows of all aborts, reloads and changes of state at the peer."""
+
+    async def wait_until_current(self) -> None:
+        """Wait until this process knows of those that have happened so far."""
+
 
 class SessionService(Protocol):
     """What the SQL port needs on PostgreSQL. A worker process implements it too."""

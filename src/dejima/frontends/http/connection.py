@@ -1,5 +1,6 @@
 """One HTTP/1.1 connection. A request runs on callbacks alone: it creates no task, future or timer."""
 
+import asyncio
 import re
 from collections import deque
 from hmac import compare_digest
@@ -34,6 +35,8 @@ class HttpConnection(ClientConnection, Responder):
         self._parser = HttpRequestParser(self)
         self._requests: deque[Request | Refusal] = deque()
         self._is_reading_paused = False
+        self._deferred_data = b""
+        self._deferred_parsing: asyncio.Task[None] | None = None
         self._is_keep_alive = True
         self._has_failed = False
         self._request_bytes = 0
@@ -122,11 +125,28 @@ class HttpConnection(ClientConnection, Responder):
     # Transport callbacks.
 
     def data_received(self, data: bytes) -> None:
+        if self._deferred_parsing is not None:
+            self._deferred_data += data
+        elif self._context.service.is_current():
+            self._parse_data(data)
+        else:
+            self._deferred_data, self._is_reading_paused = data, True
+            self.transport.pause_reading()
+            self._deferred_parsing = asyncio.create_task(self._parse_deferred_data())
+
+    async def _parse_deferred_data(self) -> None:
+        """Wait until this worker has the tokens of each reload that its peer has reported."""
+        await self._context.service.wait_until_current()
+        data, self._deferred_data, self._deferred_parsing = self._deferred_data, b"", None
+        if not self.transport.is_closing():
+            self._parse_data(data)
+
+    def _parse_data(self, data: bytes) -> None:
         if self._has_failed or self.stream is not None:
             return
         if len(data) > MAX_RECORD_BYTES:  # The limits are checked between slices.
             for fragment in split_into_records(data):
-                self.data_received(fragment)
+                self._parse_data(fragment)
             return
         self._field_bytes += len(data)
         self._request_bytes += len(data)
@@ -260,7 +280,7 @@ class HttpConnection(ClientConnection, Responder):
         self._headers.pop(b"expect", None)
         self._target = b""
         self._parser = HttpRequestParser(self)
-        self.data_received(b"\r\n".join([*lines, b"", remaining_data]))
+        self._parse_data(b"\r\n".join([*lines, b"", remaining_data]))
 
     def _fail_connection(self, refusal: Refusal) -> None:
         """Ignore further input, and queue an error as the last response."""
@@ -285,8 +305,8 @@ class HttpConnection(ClientConnection, Responder):
                 self._is_keep_alive = self._omits_body = False
                 self.send_refusal(request)
         if (requests or self._is_reading_paused) and not self.transport.is_closing():
-            self._is_reading_paused = bool(requests)
-            if requests:
+            self._is_reading_paused = bool(requests or self._deferred_data)
+            if self._is_reading_paused:
                 self.transport.pause_reading()
             else:
                 self.transport.resume_reading()
