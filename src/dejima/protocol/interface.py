@@ -44,6 +44,8 @@ class Effects(Struct):
     """Make every record so far durable, in the mirror too, and then call `handle_durable`."""
     jobs: list[tuple[Job, ResultCallback]] = []
     """Database work. Jobs may overlap, take any time and finish in any order."""
+    channel_batches: dict[int, Any] | None = None
+    """By the index of another process of this peer, a batch of `dejima.protocol.workers.channel_messages`."""
 
 
 class Captured(Struct, gc=False):

@@ -1,20 +1,18 @@
 """A participant's open attempts, and the effects of their transitions: records, order and locks."""
 
-from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import takewhile
 
-import msgspec
-
-from dejima.engine.interface import MISPREDICTED, Accepted, Commit, Refused
-from dejima.engine.keys.key_changes import KeyChanges, create_entry, list_client_results, list_key_changes
-from dejima.model.transactions import Outcome, Status
+from dejima.engine.interface import MISPREDICTED
+from dejima.engine.keys.key_changes import create_entry, list_client_results
+from dejima.model.transactions import Outcome
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase, Revision
 from dejima.protocol.attempts.prepared_sessions import PrepareCallback, SessionPreparer
+from dejima.protocol.attempts.revision_drafts import RevisionDraft, build_commit, create_draft
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.fencing import Fencing
-from dejima.protocol.identifiers import AttemptId, format_attempt_id
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Confirm, Decision, Finished, Header
 from dejima.protocol.outbox import Outbox
@@ -25,7 +23,7 @@ from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.tracing import Tracer
 from dejima.protocol.transactions.digest_store import KeyDigestStore
-from dejima.protocol.transactions.results import StoredResult, decode_result
+from dejima.protocol.transactions.results import decode_result
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.trial_runner import TrialRunner
@@ -136,30 +134,47 @@ class AttemptTable:
 
     def prepare_revision(self, participation: ParticipantState, lead_seconds: float) -> None:
         """Log the current execution. The vote must wait until the record is durable."""
-        attempt_id, header, execution = (
-            participation.attempt_id,
-            participation.header,
-            participation.execution,
-        )
+        execution = participation.execution
         assert execution is not None
-        commit, outcomes = _build_commit(participation, execution, attempt_id)
-        proposal = self._order.create_proposal(header.timestamp, lead_seconds)
+        draft, outcomes = create_draft(participation, execution, lead_seconds)
         if participation.revisions or participation.predecessors:
-            proposal = max(proposal, self.get_min_proposal(participation))
-        if key_changes := list(_iterate_key_changes(participation, execution)):
-            commit.results.append(create_entry(proposal, commit.transaction_id, key_changes))
-        revision_id = self._fencing.create_identifier()
-        record = Prepared(
-            attempt_id, revision_id, proposal, header.incarnations, participation.held_locks, commit
+            draft.min_proposal = self.get_min_proposal(participation)
+        self._save_draft(participation, draft, outcomes)
+
+    def _save_draft(
+        self, participation: ParticipantState, draft: RevisionDraft, outcomes: dict[Transaction, Outcome]
+    ) -> None:
+        assert participation.execution is not None
+        record = self.log_revision(participation, draft)
+        self.add_revision(participation, Revision(record, outcomes, participation.execution.view_changes))
+
+    def log_revision(self, participation: ParticipantState, draft: RevisionDraft) -> Prepared:
+        """Give `draft` its number and its proposal. The numbers of a peer's revisions rise in log order."""
+        attempt_id, commit = participation.attempt_id, draft.commit
+        proposal = max(
+            self._order.create_proposal(draft.start_timestamp, draft.lead_seconds), draft.min_proposal
         )
-        record.groups = tuple(participation.cascade.checksums)
-        if participation.cascade.key_digests or (header.batch is not None and header.batch.tickets):
-            record.key_digests = _collect_key_digests(participation, execution)
-        participation.add_revision(Revision(record, outcomes, execution.view_changes))
-        self._order.add_proposal(attempt_id, proposal, has_lead=lead_seconds > 0)
+        if draft.key_changes:
+            commit.results.append(create_entry(proposal, commit.transaction_id, draft.key_changes))
+        record = Prepared(
+            attempt_id,
+            self._fencing.create_identifier(),
+            proposal,
+            participation.header.incarnations,
+            participation.held_locks,
+            commit,
+            draft.groups,
+            draft.key_digests,
+        )
+        self._order.add_proposal(attempt_id, proposal, has_lead=draft.lead_seconds > 0)
         self._outbox.log(record)
         if participation.trace:
             self._outbox.observe_durability(participation.trace.enter_until("vote_sync", "members"))
+        return record
+
+    def add_revision(self, participation: ParticipantState, revision: Revision) -> None:
+        """Make `revision` that of the current execution, on which successors may then vote."""
+        participation.add_revision(revision)
         for successor in participation.successors:
             self.pending_voters[successor] = None
 
@@ -177,14 +192,14 @@ class AttemptTable:
         """See `SessionPreparer`."""
         attempt_id = participation.attempt_id if participation.cascade.checksums else None
         self._preparer.prepare_session(
-            participation, _build_commit(participation, execution, attempt_id)[0], on_result
+            participation, build_commit(participation, execution, attempt_id)[0], on_result
         )
 
     def commit_locally(self, participation: ParticipantState, execution: Execution) -> None:
         """Finish an attempt that changes no shared table, without any other node."""
         participation.finish_evaluation(execution)
         participation.record_commit(None, 0)
-        commit, outcomes = _build_commit(participation, execution, None)
+        commit, outcomes = build_commit(participation, execution, None)
         for transaction, outcome in outcomes.items():
             transaction.outcome = outcome
         release = partial(self._release_applied, participation)
@@ -379,57 +394,3 @@ class AttemptTable:
         self.finished.put(participation.attempt_id, True)
         if self._fencing.unresolved:
             self._fencing.resolve_attempt(participation.attempt_id)
-
-
-def _collect_key_digests(participation: ParticipantState, execution: Execution) -> dict[str, bytes]:
-    """Return, by origin, the digests that neighbors have sent for the steps that `execution` commits."""
-    entries, batch = participation.cascade.key_digests.copy(), participation.header.batch
-    for index, transaction in participation.transactions.items():
-        if transaction.source is not None and transaction.source.key_digest:
-            entries[index] = transaction.source.path[0], transaction.source.key_digest
-    digests: dict[str, bytes] = {}
-    for index, (origin, digest) in entries.items():
-        if isinstance(execution.results.get(index), Accepted) and not (batch and index in batch.probes):
-            digests[origin] = digests.get(origin, b"") + digest
-    return digests
-
-
-def _iterate_key_changes(participation: ParticipantState, execution: Execution) -> Iterator[KeyChanges]:
-    """Yield those of the steps that `execution` commits."""
-    batch = participation.header.batch
-    for index, result in execution.results.items():
-        if isinstance(result, Accepted) and not (batch and index in batch.probes):
-            yield from result.key_changes or ()
-            for group, changes in result.get_net_changes().items() if result.key_changes is None else ():
-                yield from list_key_changes(group, changes)
-
-
-def _build_commit(
-    participation: ParticipantState, execution: Execution, shared_attempt_id: AttemptId | None
-) -> tuple[Commit, dict[Transaction, Outcome]]:
-    results, batch = execution.results, participation.header.batch
-    commit = Commit(
-        format_attempt_id(participation.attempt_id), execution.operations, [*execution.stored_results]
-    )
-    commit.chunks, commit.configuration = execution.chunks, execution.configuration
-    commit.clock_offset_seconds = participation.header.clock_offset_seconds
-    if batch is not None:
-        commit.step_sizes = {
-            index: len(result.operations) for index, result in results.items() if result.operations
-        }
-        if batch.tickets:
-            commit.delegated_origins = {index: path[0] for index, (_, path) in batch.tickets.items()}
-    outcomes = {}
-    for index, transaction in participation.transactions.items():
-        if isinstance(result := results[index], Refused) or (batch is not None and index in batch.probes):
-            continue
-        commit.is_prepared |= transaction.captured is not None and transaction.captured.needs_prepare
-        replayed = participation.client_run.get_replayed_result(index) if participation.client_run else None
-        source = transaction.captured or transaction.transferred_result or replayed or result
-        outcome = outcomes[transaction] = Outcome(
-            Status.COMMITTED, commit.format_step_id(index), source.results, amendments=result.amended_rows
-        )
-        if transaction.key is not None:
-            stored = StoredResult(transaction.fingerprint, shared_attempt_id, outcome)
-            commit.results.append((transaction.key, msgspec.msgpack.encode(stored)))
-    return commit, outcomes
