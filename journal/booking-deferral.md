@@ -28,7 +28,7 @@ The second option was the first guess. It overlooked that an insertion of a row 
 The chosen option made the same mistake: a share that rejects insertions still runs `on_update` for one that its view already shows. So
 `(SELECT flag FROM options)` in place of a default reopened the leak. A selected column is now final only if the `INSERT` reads a table that the
 same putback updates, which is what a claim looks like. If another path then replaces a claimed value, a receiver's filter has seen the first one.
-Closing that too would defer every booking again, so it is a known issue.
+The last section closes that case.
 
 ## What each change gains
 
@@ -58,8 +58,14 @@ types, and repeating a run until it matches proves little. So the test stops `ti
 all nodes. Two surprises: the order of tables in a `LOCK` statement followed the hash seed, and concurrent writes that made a row
 hot could overtake each other and then needed a timer to end their deadlock. They now start one by one.
 
-## An untried way to close the remaining case
+## A claimed value that another path replaces
 
-The sender does not know its receivers' filters, but each receiver knows its own. A delta could name the columns that another path may still
-replace. A receiver whose filters read one of them would then defer its own output until `Proceed`. No filter of an app reads the vehicle, so a
-booking would keep its seven hops. It changes a message, and needs a model first.
+| Option | Verdict |
+|---|---|
+| The sender defers | Every booking has nine hops again |
+| The delta names the open columns, and a receiver defers if its filters read one | Not built. A receiver that only copies the column passes the problem to the next member, so every hop would have to trace columns. |
+| The delta is marked, and its receiver **defers** all that it causes | Leaks (`RELEASE_BEFORE_HINTS` in `model/provisional_inputs.pml`). The coordinator ends deferrals before it acts on the sender's retraction. |
+| **The delta is marked, and its receiver withholds all that it causes** | Chosen. A retraction aborts the attempt first, and the release order already lets a peer that holds the final value go first. |
+
+An app causes no further change with an assignment, so the records in `tests/costs` are unchanged: seven hops and one trial. A member that
+does pass a claimed value on waits for a `Proceed`. Seven tests fail without the mark, among them those with a copying relay and with chunks.

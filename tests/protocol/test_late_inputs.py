@@ -338,43 +338,81 @@ def test_successor_follows_a_released_attempt_and_is_released_before_its_decisio
     assert scenario.select_rows("c", "SELECT secret FROM item") == [(2,)]
 
 
-@pytest.mark.parametrize(
-    "claim",
-    [
-        "",
-        pytest.param(
-            "UPDATE slot SET use_count = use_count + 1;",
-            marks=pytest.mark.xfail(strict=True, reason="a column that comes from a claimed row is final"),
-        ),
-    ],
-    ids=["lookup", "claim"],
-)
-def test_new_row_awaits_the_flag_that_replaces_a_selected_one(claim):
-    """Member b selects a flag for the new row, d brings the real one, and c filters on it for e."""
+CLAIM = "UPDATE slot SET use_count = use_count + 1;"
+INSERT = "INSERT INTO item VALUES (new.id, new.value, {})"
+
+
+def share_rows(group, *columns, on_insert=None, **options):
+    return structs.replace(
+        share_columns(group, *columns, **options), on_insert=on_insert or INSERT.format("new.flag")
+    )
+
+
+def create_claim_scenario(claim=CLAIM, settings=None, *, has_relay=False, has_waiting_detour=False):
+    """Member b selects a flag for a new row, d brings the real one, and c filters on it for e."""
     schema = f"""{SCHEMA} CREATE TABLE slot (flag INTEGER PRIMARY KEY, use_count INTEGER);
         INSERT INTO slot VALUES (1, 0);"""
-    insert = "INSERT INTO item VALUES (new.id, new.value, {})"
-
-    def share_rows(group, *columns, on_insert=None, **options):
-        on_insert = on_insert or insert.format("new.flag")
-        return structs.replace(share_columns(group, *columns, **options), on_insert=on_insert)
-
-    wide = share_rows("bc", "secret", "is_public")
+    wide = [share_rows(group, "secret", "is_public") for group in (("bf", "cf") if has_relay else ("bc",))]
     public = share_rows("ce", "secret", "is_public", condition="is_public = 1")
     flags = [share_rows(group, "0", "is_public") for group in ("ad", "bd")]
-    secrets = share_rows("ab", "secret", on_insert=claim + insert.format("(SELECT flag FROM slot)"))
-    scenario = create_rule_scenario(
-        columns=("id", "value", "flag"),
-        a=(schema, secrets, flags[0]),
-        b=(schema, secrets, structs.replace(flags[1], on_insert="reject", on_delete="reject"), wide),
-        c=(schema, wide, public),
-        d=(schema, *flags),
-        e=(schema, public),
+    secrets = share_rows("ab", "secret", on_insert=claim + INSERT.format("(SELECT flag FROM slot)"))
+    # With this share, d awaits a value that a never sends.
+    unused = [share_rows("da", "secret", condition="id < 0")] * has_waiting_detour
+    last_flags = (
+        share_rows("bd", "0", "is_public", condition="coalesce(secret, 0) >= 0") if unused else flags[1]
     )
-    held = scenario.hold_messages(Delta, sender="d")
-    transaction = scenario.submit_transaction("a", SqlAction(f"INSERT INTO item VALUES (2, {SECRET}, 0)"))
-    scenario.run_for(0.05)
-    scenario.release_messages(held)
+    return create_rule_scenario(
+        settings,
+        columns=("id", "value", "flag"),
+        a=(schema, secrets, flags[0], *unused),
+        b=(schema, secrets, structs.replace(flags[1], on_insert="reject", on_delete="reject"), wide[0]),
+        c=(schema, wide[-1], public),
+        d=(
+            schema,
+            structs.replace(flags[0], on_insert=INSERT.replace("new.value", "0").format("new.flag")),
+            last_flags,
+            *unused,
+        ),
+        e=(schema, public),
+        **({"f": (schema, *wide)} if has_relay else {}),
+    )
 
+
+def insert_secrets(scenario, flag, row_count=1):
+    held = [scenario.hold_messages(each, sender="d") for each in (Delta, DeltaOffer)]
+    rows = ", ".join(f"({row_id}, {SECRET}, {flag})" for row_id in range(2, 2 + row_count))
+    transaction = scenario.submit_transaction("a", SqlAction(f"INSERT INTO item VALUES {rows}"))
+    scenario.run_for(0.05)
+    for each in held:
+        scenario.release_messages(each)
     assert scenario.wait_for_status(transaction) is Status.COMMITTED
+
+
+@pytest.mark.parametrize("has_waiting_detour", [False, True])
+@pytest.mark.parametrize("has_relay", [False, True])
+@pytest.mark.parametrize("claim", ["", CLAIM], ids=["lookup", "claim"])
+def test_new_row_awaits_the_flag_that_replaces_a_selected_one(claim, has_relay, has_waiting_detour):
+    scenario = create_claim_scenario(claim, has_relay=has_relay, has_waiting_detour=has_waiting_detour)
+    insert_secrets(scenario, flag=0)
+
     assert not scenario.list_messages(Delta, receiver="e")
+    assert bool(scenario.list_messages(Proceed, receiver="d")) == has_waiting_detour
+
+
+@pytest.mark.parametrize("has_relay", [False, True])
+def test_chunks_await_the_flag_that_replaces_a_claimed_one(has_relay):
+    scenario = create_claim_scenario(
+        settings=Settings(large_transaction_rows=4, chunk_rows=2), has_relay=has_relay
+    )
+    insert_secrets(scenario, flag=0, row_count=8)
+
+    assert scenario.list_messages(DeltaOffer, receiver="c")
+    assert not any(scenario.list_messages(each, receiver="e") for each in (Delta, DeltaOffer))
+
+
+def test_row_with_a_claimed_flag_is_released_if_no_path_replaces_it():
+    scenario = create_claim_scenario()
+    insert_secrets(scenario, flag=1)
+
+    assert scenario.list_messages(Delta, sender="b", receiver="c")[0].provisional_steps == (0,)
+    assert scenario.select_rows("e", "SELECT secret FROM item WHERE id = 2") == [(SECRET,)]

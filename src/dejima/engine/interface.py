@@ -105,6 +105,8 @@ class Accepted(Struct, gc=False):
     """Set for a large step, whose `changes` are packed and omit the incoming ones."""
     constrained_groups: tuple[str, ...] = ()
     """The groups whose Datalog share may reject a request for one of `changes`."""
+    provisional_groups: tuple[str, ...] = ()
+    """The groups whose `changes` have a claimed value that a missing input could still replace."""
     refusal: ClassVar[None] = None
 
     def get_net_changes(self) -> dict[str, list[RowChange]]:

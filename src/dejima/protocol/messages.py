@@ -93,6 +93,8 @@ class Delta(_Message, tag=1):
     """Each has a step index and an item of its `Accepted.side_effects` for `group`."""
     is_only_delta: bool = False
     """With `Header.may_transfer`: the sender has sent no changes to another member or group."""
+    provisional_steps: tuple[int, ...] = ()
+    """The steps with a value that the sender may still retract. A receiver withholds what they cause."""
 
 
 class DeltaOffer(_Message, tag=70):

@@ -154,6 +154,7 @@ class PackedEffects:
         self.awaited_groups: dict[str, tuple[str, ...]] = {}
         self.completing_groups: dict[str, tuple[str, ...]] = {}
         self.constrained_groups: tuple[str, ...] = ()
+        self.provisional_groups: tuple[str, ...] = ()
 
     def add_step(self, step: Step, operations: Operations, result: Accepted) -> None:
         """Raise `StepError` if the sum of the steps exceeds a size limit."""
@@ -161,6 +162,7 @@ class PackedEffects:
         if self.exceeds_row_limit():
             raise build_row_limit_error(self._settings.max_changed_rows)
         self.constrained_groups = tuple({*self.constrained_groups, *result.constrained_groups})
+        self.provisional_groups = tuple({*self.provisional_groups, *result.provisional_groups})
         merge_side_effects(self.side_effects, (result.side_effects or {}).items())
         for merged, added in (
             (self.awaited_groups, result.awaited_groups),

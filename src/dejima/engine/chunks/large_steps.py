@@ -66,6 +66,7 @@ class TrialMerger(PackedEffects):
         changes = {group: self._build_changes(chunks) for group, chunks in self.changes.items()}
         result = Accepted([], changes, results, [], tuple(self.operations.chunks), self.awaited_groups)
         result.side_effects, result.replaced_keys = self.side_effects or None, replaced_keys
+        result.provisional_groups = self.provisional_groups
         result.completing_groups, result.key_changes = self.completing_groups, list(self.key_changes.values())
         result.constrained_groups = self.constrained_groups
         return Trial([result], locks)

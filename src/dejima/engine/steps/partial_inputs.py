@@ -35,6 +35,16 @@ class _StepWrites(NamedTuple):
 _NO_WRITES = _StepWrites(frozenset(), frozenset())
 
 
+class _Writers(NamedTuple):
+    """The views whose input can hide or alter the rows of a target view."""
+
+    of_any_row: frozenset[SharedView] = frozenset()
+    of_shown_rows: frozenset[SharedView] = frozenset()
+    """Siblings of the target, which can write only rows that they show."""
+    has_provisional_cell: bool = False
+    """A further view can replace a column that the step has taken from a claimed row."""
+
+
 class PartialInputAnalysis:
     """In the rows of an input, each column that its view shows is final. Any other value may still change."""
 
@@ -61,7 +71,7 @@ class PartialInputAnalysis:
 
     def find_hiding_groups(self, source: SharedView, target: SharedView) -> frozenset[str]:
         """Return the groups whose input `target` may need after a change that arrives through `source`."""
-        writers, siblings = self._get_writers(source, target, _NO_WRITES)
+        writers, siblings, _ = self._get_writers(source, target, _NO_WRITES)
         writers |= self._get_other_row_writers(source, target, True)
         return frozenset(each.group for each in writers | siblings)
 
@@ -111,17 +121,15 @@ class PartialInputAnalysis:
         causes = writes.changed_cells & self._get_used_cells(target)
         return any(source in self._writers.get(cell, ()) for cell in causes)
 
-    def _find_writers(
-        self, source: SharedView, target: SharedView, writes: _StepWrites | None
-    ) -> tuple[frozenset[SharedView], frozenset[SharedView]]:
-        """Return the views that can hide any row, and those that can hide only rows that they show.
+    def _find_writers(self, source: SharedView, target: SharedView, writes: _StepWrites | None) -> _Writers:
+        """Return the views that can hide a row of `target` which `source` has changed.
 
         Unless `writes` is None, also those that can change any other column that `target` shows.
         A receiver could filter on it.
         """
         if not self._may_change(source, target):
-            return frozenset(), frozenset()
-        writers, siblings = set(), set()
+            return _Writers()
+        writers, siblings, has_provisional_cell = set(), set(), False
         is_settled = self._are_siblings(source, target)  # Another sibling could only contradict it.
         cells = self._hiding_cells[target]
         selected_cells: frozenset[Cell] = frozenset()
@@ -132,13 +140,14 @@ class PartialInputAnalysis:
             for writer in self._writers.get(cell, set()) - {source}:
                 if self._are_siblings(writer, target) and (is_settled or writer.group == target.group):
                     continue
+                is_sibling = self._writes_only_shown_rows(writer, target, cell)
                 if cell in selected_cells and self._writes_only_existing_rows(writer, cell):
-                    continue
-                if self._writes_only_shown_rows(writer, target, cell):
+                    has_provisional_cell |= not is_sibling
+                elif is_sibling:
                     siblings.add(writer)
                 else:
                     writers.add(writer)
-        return frozenset(writers), frozenset(siblings)
+        return _Writers(frozenset(writers), frozenset(siblings), has_provisional_cell)
 
     def _find_selected_outputs(
         self, source: SharedView, target: SharedView, writes: _StepWrites
@@ -177,7 +186,7 @@ class PartialInputAnalysis:
     ) -> bool:
         """Return False if `_iterate_missing_inputs` yields nothing for these views, whatever their rows."""
         for source, target in product(sources, targets):
-            writers, siblings = self._get_writers(source, target, writes)
+            writers, siblings, _ = self._get_writers(source, target, writes)
             if writers or not siblings.isdisjoint(targets):
                 return True
             if self._get_other_row_writers(source, target, writes is not None):
@@ -197,17 +206,23 @@ class PartialInputAnalysis:
             if writer.group not in source_groups
         )
 
-    def find_completing_groups(
+    def find_incomplete_groups(
         self, requests: Sequence[Request], changes: ViewChanges, operations: Sequence[Operation]
-    ) -> dict[str, tuple[str, ...]] | None:
-        """Like `find_awaited_groups`, for `Accepted.completing_groups`."""
+    ) -> tuple[dict[str, tuple[str, ...]] | None, tuple[str, ...]]:
+        """Like `find_awaited_groups`, for `Accepted.completing_groups` and `Accepted.provisional_groups`."""
         if not (
             self._may_lack_input(tuple(map(_get_view, requests)), tuple(changes), _NO_WRITES)
             and any(self._iterate_missing_inputs(requests, changes, _NO_WRITES))
         ):
-            return None
+            return None, ()
         writes = _summarize_operations(operations, self._catalog)
-        return _collect_groups(self._iterate_missing_inputs(requests, changes, writes))
+        provisional_groups = {
+            target.group: None
+            for (source, _), target in product(requests, changes)
+            if self._get_writers(source, target, writes).has_provisional_cell
+        }
+        completing_groups = _collect_groups(self._iterate_missing_inputs(requests, changes, writes))
+        return completing_groups, tuple(provisional_groups)
 
     def _iterate_missing_inputs(
         self, requests: Sequence[Request], changes: ViewChanges, writes: _StepWrites | None
@@ -220,7 +235,7 @@ class PartialInputAnalysis:
                     each for each in sources if self._may_have_changed(each, target, writes)
                 ] or sources
             for source in sources:
-                writers, siblings = self._get_writers(source, target, writes)
+                writers, siblings, _ = self._get_writers(source, target, writes)
                 other_row_writers = self._get_other_row_writers(source, target, writes is not None)
                 for view in changes if siblings else ():
                     if view in siblings and self._shows_unsettled_row(view, requests, changes):

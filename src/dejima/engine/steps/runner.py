@@ -215,8 +215,8 @@ class StepRunner:
                 result.has_masks = any(may_mask_values(view.plan) for view in changes)
             elif not echo:  # An echo only repeats the origin's own changes, which it never withholds.
                 result.awaited_groups = self.partial_inputs.find_awaited_groups(requests, changes)
-                result.completing_groups = self.partial_inputs.find_completing_groups(
-                    requests, changes, operations
+                result.completing_groups, result.provisional_groups = (
+                    self.partial_inputs.find_incomplete_groups(requests, changes, operations)
                 )
         if markers:
             if is_origin:

@@ -90,6 +90,7 @@ class Cascade:
         "may_stay_packed",
         "outputs",
         "pending_deltas",
+        "provisional_inputs",
         "side_effects",
         "size_error",
         "transferred_changes",
@@ -106,6 +107,8 @@ class Cascade:
         """By step index, the origin and the digest of its idempotency key."""
         self.pending_deltas: list[Delta] = []
         """They are in `checksums`, but become inputs only between two trials."""
+        self.provisional_inputs: dict[int, tuple[str, ...]] = {}
+        """By step index, the groups whose deltas list it in `provisional_steps`."""
         self.granted_rounds: dict[int, int] = {}
         """By step index, the last round in which this peer may amend it."""
         self.side_effects: dict[int, SideEffects] = {}
@@ -153,6 +156,8 @@ class Cascade:
         self.pending_deltas.append(delta)
         for index in delta.amendable_steps:
             self.granted_rounds[index] = EARLY_ROUND
+        for index in delta.provisional_steps:
+            self.provisional_inputs[index] = (*self.provisional_inputs.get(index, ()), delta.group)
         return True
 
     def update_writer_refusals(self) -> bool:

@@ -69,11 +69,14 @@ class ChunkTrials:
     _transfer: DeltaTransfer
 
     def begin_run(
-        self, owner: LockOwner, header: Header, step: Step, chunks: Sequence[bytes]
+        self, owner: LockOwner, header: Header, step: Step, chunks: Sequence[bytes], *, is_provisional: bool
     ) -> Evaluation[ChunkRun]:
-        """Return an empty run. Unless `step` has incoming changes, `chunks` must be all its operations."""
+        """Return an empty run. Unless `step` has incoming changes, `chunks` must be all its operations.
+
+        If the incoming changes are provisional (see `Delta.provisional_steps`), no chunk is offered early.
+        """
         job = ListFinalTables(step.incoming[0][0], ()) if step.incoming else ListFinalTables(None, chunks)
-        final_tables = () if header.hints else (yield from self.await_job(owner, job))
+        final_tables = () if header.hints or is_provisional else (yield from self.await_job(owner, job))
         lookahead = Lookahead(self._jobs, self._history, self._locks, self._runner)
         return ChunkRun(header, step, TrialMerger(self._roster.alliance.settings), lookahead, final_tables)
 
@@ -161,11 +164,11 @@ class ChunkTrials:
 
     def _offer_final_changes(self, run: ChunkRun, result: Accepted) -> None:
         """Let the receivers start, unless the complete step might not show them a change of `result` (P6)."""
-        for group, changes in run.merger.changes.items():
+        merger = run.merger
+        open_groups = {*merger.awaited_groups, *merger.completing_groups, *merger.provisional_groups}
+        for group, changes in merger.changes.items():
             tables = {change[0] for change in result.changes.get(group, ())}
-            if group in run.merger.awaited_groups | run.merger.completing_groups or any(
-                (group, each) not in run.final_tables for each in tables
-            ):
+            if group in open_groups or any((group, each) not in run.final_tables for each in tables):
                 run.withheld_groups.add(group)
             if group not in run.withheld_groups and run.merger.stays_packed(changes):
                 self._transfer.offer_first_chunks(run.header, group, changes.chunks)

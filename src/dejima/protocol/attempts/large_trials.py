@@ -93,7 +93,11 @@ class LargeTrials:
         """Return None unless `chunks` can run independently."""
         trials = self._chunk_trials
         run = self._speculator.adopt_run(participation, step, chunks)
-        run = run or (yield from trials.begin_run(participation, participation.header, step, chunks))
+        if run is None:
+            header, is_provisional = participation.header, bool(participation.cascade.provisional_inputs)
+            run = yield from trials.begin_run(
+                participation, header, step, chunks, is_provisional=is_provisional
+            )
         chunks_by_index = dict(enumerate(chunks))
         while run.is_open and len(run.chunks) < len(chunks):
             yield from trials.run_chunk(participation, run, chunks_by_index)

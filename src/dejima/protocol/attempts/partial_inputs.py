@@ -9,6 +9,7 @@ from dejima.engine.interface import Accepted
 from dejima.model.changes import RowChange
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.membership.labels import get_group_name
 from dejima.protocol.membership.roster import Roster, compute_distances
 from dejima.protocol.messages import Header
 
@@ -35,6 +36,17 @@ class PartialInputFilter:
                         awaited_peers.update(senders)
                         changes.pop(group, None)
                 released = released | {index: structs.replace(result, changes=changes)}
+        for index, input_groups in participation.cascade.provisional_inputs.items():
+            if type(kept := released.get(index)) is Accepted and (
+                withheld_groups := self._list_unreleased_groups(participation, index, kept)
+            ):
+                groups = self._roster.alliance.groups
+                for group in groups.keys() & map(get_group_name, input_groups):
+                    awaited_peers.update(set(groups[group].members) - {self._roster.name})
+                changes = {
+                    group: each for group, each in kept.changes.items() if group not in withheld_groups
+                }
+                released = released | {index: structs.replace(kept, changes=changes)}
         return released, tuple(sorted(awaited_peers)) if awaited_peers else ()
 
     def remove_deferred(
@@ -89,6 +101,13 @@ class PartialInputFilter:
             if all(candidates[index][0] not in awaited_groups for index in omitted):
                 changes[group] = result.changes.get(group, [])
         return {0: structs.replace(result, changes=changes)}
+
+    def _list_unreleased_groups(
+        self, participation: ParticipantState, index: int, result: Accepted
+    ) -> set[str]:
+        """Return the groups that lack a change of `result`, unless a `Proceed` has named their members."""
+        groups = participation.cascade.iterate_untold_groups({index: result})
+        return {group for group in groups if not self._is_released(participation, group, is_deferred=False)}
 
     def _is_released(self, participation: ParticipantState, group_name: str, *, is_deferred: bool) -> bool:
         group = self._roster.alliance.groups.get(group_name)

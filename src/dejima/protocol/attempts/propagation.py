@@ -220,7 +220,11 @@ class Propagator:
                 delta = Delta(header, group, state.fingerprint, tag, ancestors, steps)
                 delta.is_only_delta = header.may_transfer and len(outgoing) == len(state.others) == 1
                 for index in steps:
-                    if type(result := results[index]) is Accepted and result.side_effects:
+                    if type(result := results[index]) is not Accepted:
+                        continue
+                    if group in result.provisional_groups:
+                        delta.provisional_steps += (index,)
+                    if result.side_effects:
                         items = result.side_effects.items()
                         delta.side_effects += tuple(
                             (index, *item) for item in items if item[0].group == group

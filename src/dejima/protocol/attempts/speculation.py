@@ -82,7 +82,9 @@ class Speculator:
     def _run_chunks(self, speculation: _Speculation) -> Evaluation[None]:
         delta, chunks = speculation.download.offer.delta, speculation.download.chunks
         step = Step(incoming=[(delta.group, ())], origin=delta.header.coordinator)
-        run = speculation.run = yield from self._chunk_trials.begin_run(speculation, delta.header, step, ())
+        run = speculation.run = yield from self._chunk_trials.begin_run(
+            speculation, delta.header, step, (), is_provisional=bool(delta.provisional_steps)
+        )
         try:
             while run.is_open:
                 if len(run.chunks) in chunks:
