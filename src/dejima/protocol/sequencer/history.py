@@ -4,13 +4,75 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import islice
 
-from dejima.model.changes import READ, WRITE, LockSet
-from dejima.model.spans import SPAN, ComparedLocks
+from dejima.model.changes import READ, WRITE, LockKey, LockSet
+from dejima.model.spans import HAS_SPANS, SPAN, ComparedLocks
 from dejima.protocol.sequencer.locks import select_missing
 
 _MAX_KEY_COUNT = 50_000
 _MAX_IDLE_KEY_COUNT = 2_000
 """Without a reader. The snapshot of the first session begins before that session counts as one."""
+
+
+class _ConflictIndex:
+    """The position of each key's last read and last write, which rules out a conflict without a scan.
+
+    A span with leading values counts as one key for its whole range, as does each plain key in that range.
+    """
+
+    def __init__(self, position: int) -> None:
+        self._start_position = position
+        """The index has only the commits after this position."""
+        self._read_positions: dict[LockKey, int] = {}
+        self._write_positions: dict[LockKey, int] = {}
+        self._range_lengths: dict[str, int] = {}
+        """By key name, the length of the spans' range keys. Spans that differ in it always overlap."""
+
+    def remove_commits(self, last_position: int) -> None:
+        self._start_position = last_position
+        self._read_positions.clear()
+        self._write_positions.clear()
+
+    def add_commit(self, locks: LockSet, position: int) -> None:
+        reads, writes = self._read_positions, self._write_positions
+        keys = self._list_keys(locks, position)
+        if keys is None or len(reads) + len(writes) > _MAX_KEY_COUNT:
+            return self.remove_commits(position)
+        for key, mode in keys:
+            if mode & READ:
+                reads[key] = position
+            if mode & WRITE:
+                writes[key] = position
+
+    def may_conflict(self, locks: LockSet, snapshot_position: int, last_position: int) -> bool:
+        """Return False only if no commit after `snapshot_position` conflicts with `locks`."""
+        reads, writes = self._read_positions, self._write_positions
+        keys = self._list_keys(locks, last_position)
+        if keys is None or snapshot_position < self._start_position:
+            return True
+        for key, mode in keys:
+            if (mode & READ and writes.get(key, 0) > snapshot_position) or (
+                mode & WRITE and reads.get(key, 0) > snapshot_position
+            ):
+                return True
+        return False
+
+    def _list_keys(self, locks: LockSet, last_position: int) -> Iterable[tuple[LockKey, int]] | None:
+        """Return the indexed keys of `locks` with their modes, or None if a span has no leading values."""
+        lengths, range_keys = self._range_lengths, []
+        for key, mode in locks.items() if HAS_SPANS in locks else ():
+            if key[0] == SPAN and mode:
+                if len(range_key := (key[1], *key[5:])) == 1:
+                    return None
+                if lengths.get(key[1]) != len(range_key):  # The index lacks the ranges of its plain keys.
+                    lengths[key[1]] = len(range_key)
+                    self.remove_commits(last_position)
+                range_keys.append(((SPAN, *range_key), mode))
+        if not lengths:
+            return locks.items()
+        for key, mode in locks.items():
+            if lengths.get(key[0]) == len(key) - 1:
+                range_keys.append(((SPAN, *key[:-1]), mode))
+        return [*locks.items(), *range_keys]
 
 
 class CommitHistory:
@@ -26,6 +88,7 @@ class CommitHistory:
         """By key name and by READ or WRITE, the position of the last evicted commit with such a lock."""
         self._lock_sets: deque[ComparedLocks] = deque()
         self._key_count = 0
+        self._index = _ConflictIndex(position)
 
     def begin_trial(self) -> int:
         """Keep the lock sets of later commits until `end_trial`, and return the position."""
@@ -37,6 +100,10 @@ class CommitHistory:
 
     def add_commit(self, locks: LockSet) -> None:
         self.position += 1
+        if self.reader_count:
+            self._index.add_commit(locks, self.position)
+        else:
+            self._index.remove_commits(self.position)
         self._lock_sets.appendleft(ComparedLocks(locks))
         self._key_count += len(locks) + 1
         while self._key_count > (_MAX_KEY_COUNT if self.reader_count else _MAX_IDLE_KEY_COUNT):
@@ -61,6 +128,8 @@ class CommitHistory:
             locks = select_missing(locks, protected)
         if snapshot_position < self._start_position:
             return any(locks.values())
+        if not self._index.may_conflict(locks, snapshot_position, self.position):
+            return False
         if commit_count > len(self._lock_sets) and any(
             self._evicted_positions.get((name, WRITE if mode == READ else READ), 0) > snapshot_position
             for name, mode in _iterate_name_modes(locks)
