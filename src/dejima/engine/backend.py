@@ -165,6 +165,14 @@ class SupportsBatches(Protocol):
 
 
 @runtime_checkable
+class SupportsStripes(Protocol):
+    """A backend on which several processes can run trials."""
+
+    def build_hash_sql(self, columns: Sequence[str]) -> str:
+        """Return SQL for a non-negative integer hash of the expressions `columns`, of any types."""
+
+
+@runtime_checkable
 class SupportsPipelining(Protocol):
     def announce_calls(self, calls: list[PlannedCall], on_miss: Callable[[Any], None] | None) -> None:
         """Say that the step will probably run `calls` next, so that they may be sent with the first of them.

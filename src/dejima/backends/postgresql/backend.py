@@ -138,6 +138,9 @@ class PostgresqlBackend:
         self.store.sequences.observe_sql(sql)
         return build_query(sql, needs_custom_plan=self._needs_custom_plan(sql))
 
+    def build_hash_sql(self, columns: Sequence[str]) -> str:
+        return f"pg_catalog.hashtext(CAST(ROW({', '.join(columns)}) AS pg_catalog.text)) & 65535"
+
     def check_writability(self) -> None:
         """Raise `StepError` if a commit could not be applied now."""
         if problem := self._pool.monitor.problem:

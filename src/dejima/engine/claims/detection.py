@@ -26,11 +26,15 @@ def find_claimed_range(
 
 
 def has_skipping_claim(
-    steps: Iterable[Step], views: Mapping[tuple[str, str], SharedView], executor: SqlExecutor
+    steps: Iterable[Step],
+    views: Mapping[tuple[str, str], SharedView],
+    executor: SqlExecutor,
+    *,
+    is_ordered: bool,
 ) -> bool:
-    """Guess whether a putback of `steps` has a claim with SKIP LOCKED."""
+    """Guess whether a putback of `steps` has a claim with SKIP LOCKED and, if `is_ordered`, with ORDER BY."""
     runners = (executor.get_claim_runner(each[0].sql) for each in _iterate_statements(steps, views))
-    return any(isinstance(each, ClaimRunner) for each in runners)
+    return any(isinstance(each, ClaimRunner) and (each.is_ordered or not is_ordered) for each in runners)
 
 
 def _iterate_statements(

@@ -18,7 +18,8 @@ from typing import Any, Generic, TypeVar
 from msgspec import json
 
 from dejima.engine import waiting
-from dejima.engine.backend import Backend
+from dejima.engine.backend import Backend, SupportsStripes
+from dejima.engine.claims.stripes import StripeOwner, build_stripe_condition
 from dejima.engine.interface import Trial, TrialRequest
 from dejima.model.changes import LockKey, LockSet, Row
 from dejima.model.spans import HAS_SPANS, have_conflict, remove_nested_spans
@@ -58,6 +59,8 @@ class ClaimRegistry:
         """`Trial.skippable_keys` by the `id` of a running request."""
         self.view_plans: list[tuple[str, Sequence[str], ViewPlan]] = []
         """The group, the key and the view of each shared table."""
+        self.stripe_owner = StripeOwner()
+        """A worker process sets it, and may change it between any two trials."""
         self.pending_count = 0
         """The number of claims that wait for the database, and whose rows are thus unknown."""
         self.key_names: set[str] = set()
@@ -160,15 +163,19 @@ class ClaimRunner(Generic[T]):
         self.avoids_absent_members = False
         """Set for a rule. A client's own statement ignores `TrialRequest.skipped_rows`."""
         self._get_statement = lru_cache(
-            lambda offset, groups: prepare_sql(
-                self._exclude_groups(groups).build_statement(plan.sql, dialect, offset)
+            lambda offset, groups, is_striped: prepare_sql(
+                self._restrict_claim(groups, is_striped).build_statement(plan.sql, dialect, offset)
             )
         )
         self._get_key_query = lru_cache(
-            lambda offset, groups: backend.prepare_rule(
-                self._exclude_groups(groups).build_key_query(plan.sql, dialect, offset)
+            lambda offset, groups, is_striped: backend.prepare_rule(
+                self._restrict_claim(groups, is_striped).build_key_query(plan.sql, dialect, offset)
             )
         )
+        self._stripe_condition = ""
+        """Empty unless the claim may choose among the free rows."""
+        if claim.limit and not claim.is_ordered and isinstance(backend, SupportsStripes):
+            self._stripe_condition = build_stripe_condition(backend.build_hash_sql(claim.list_key_columns()))
         has_joined_rows = plan.unclaimed_plan.count_table_locks() > plan.claimed_plan.count_table_locks()
         self._empty_claim_plan = plan.claimed_plan if has_joined_rows else plan.unclaimed_plan
         """`claimed_plan` locks a key that the condition names, even if the claim has skipped that row."""
@@ -178,6 +185,10 @@ class ClaimRunner(Generic[T]):
         self._ranges = _ClaimedRanges()
         self._running_counts: dict[Row, Counter[int]] = {}
         """By the values of `_range_parameters` and the `id` of a request, the rows that are being claimed."""
+
+    @property
+    def is_ordered(self) -> bool:
+        return self._claim.is_ordered
 
     def run_claim(self, parameters: Any, locks: LockSet, *, accepts_fewer: bool) -> T | None:
         """Run and lock the statement. Return None, with no effect, if it must lock its range instead.
@@ -190,7 +201,7 @@ class ClaimRunner(Generic[T]):
         parameters = add_named_parameters(parameters)
         name = self._claim.identity.name
         # A repeated trial must claim the same rows, because their changes have already been sent.
-        preferred_keys = request.claimed_keys if self._claim.select.args.get("order") else request.held_locks
+        preferred_keys = request.claimed_keys if self._claim.is_ordered else request.held_locks
         may_skip = self.avoids_absent_members and limit < math.inf
         skipped = request.skipped_rows if may_skip else None
         skipped_keys, groups = (skipped.keys, skipped.groups) if skipped else ((), _NO_GROUPS)
@@ -206,7 +217,7 @@ class ClaimRunner(Generic[T]):
             self._registry.skippable_keys.setdefault(id(request), []).extend(keys)
         return result
 
-    def _exclude_groups(self, groups: Collection[str]) -> Claim:
+    def _restrict_claim(self, groups: Collection[str], is_striped: bool) -> Claim:
         """Return the claim without the rows that a view of `groups` shows under their own key."""
         claim, catalog = self._claim, self._backend.catalog
         conditions = (
@@ -214,7 +225,9 @@ class ClaimRunner(Generic[T]):
             for group, key, plan in self._registry.view_plans
             if group in groups and (columns := find_key_columns(plan, key, claim.table.name, catalog))
         )
-        return replace(claim, conditions=tuple(conditions))
+        return replace(
+            claim, conditions=tuple(conditions), preference=self._stripe_condition if is_striped else ""
+        )
 
     def _claim_free_rows(
         self,
@@ -280,8 +293,11 @@ class ClaimRunner(Generic[T]):
     ) -> tuple[T | None, list[LockKey]]:
         """Return the result and the claimed keys. The result is None for too few keys or an excluded one."""
         backend, table, columns = self._backend, self._claim.table, self._claim.identity.columns
+        owner = self._registry.stripe_owner
+        if is_striped := bool(owner.worker_count > 1 and self._stripe_condition and offset is not None):
+            parameters |= owner.bind_stripe(monotonic())
         if self._needs_key_query:
-            query = self._get_key_query(offset, skipped_groups)
+            query = self._get_key_query(offset, skipped_groups, is_striped)
             rows = [row[-len(columns) :] for row in backend.fetch_rows(query, parameters)]
             keys = list(map(self._claim.encode_key, rows))
             has_blob = any(type(value) is bytes for row in rows for value in row)  # JSON cannot hold it.
@@ -293,12 +309,12 @@ class ClaimRunner(Generic[T]):
             read_plan = self._plan.claimed_plan if keys else self._empty_claim_plan
             read_plan.add_locks(parameters | values, locks)
             parameters |= bind_filter([("", *row) for row in rows], True)
-            return self._run_statement(self._get_statement(None, _NO_GROUPS), parameters), keys
+            return self._run_statement(self._get_statement(None, _NO_GROUPS, False), parameters), keys
         start = len(backend.operations)
         self._plan.unclaimed_plan.add_locks(parameters, locks)
         backend.push_savepoint()
         try:
-            result = self._run_statement(self._get_statement(offset, skipped_groups), parameters)
+            result = self._run_statement(self._get_statement(offset, skipped_groups, is_striped), parameters)
             images = (old for name, old, _ in backend.operations[start:] if old and name == table.name)
             keys = [
                 self._claim.encode_key(tuple(old[table.image_indexes[name]] for name in columns))

@@ -41,6 +41,17 @@ class Claim:
     """Their values follow each key in `KEYS_PARAMETER`, and a row must have those too."""
     conditions: tuple[str, ...] = ()
     """SQL that the built statements add to the WHERE clause."""
+    preference: str = ""
+    """A condition. The built statements return a row that fails it only if too few rows satisfy it."""
+
+    @property
+    def is_ordered(self) -> bool:
+        return bool(self.select.args.get("order"))
+
+    def list_key_columns(self) -> list[str]:
+        """Return the SQL of the columns whose values `KEYS_PARAMETER` holds."""
+        source = quote_name(self.source.alias_or_name)
+        return [f"{source}.{quote_name(name)}" for name in self.identity.columns + self.filtered_columns]
 
     def evaluate_limit(self, parameters: Any) -> float | None:
         """Return the most rows that the claim returns, or None if its LIMIT is not a plain count."""
@@ -94,10 +105,7 @@ class Claim:
             sources = tokens.find_token(sources + 1, "from")
         tail, end = tokens.find_token(sources, *_CLAUSES_AFTER_WHERE), tokens.find_token(start)
         where = min(tokens.find_token(sources, "where"), tail)
-        columns = [
-            f"{quote_name(self.source.alias_or_name)}.{quote_name(name)}"
-            for name in self.identity.columns + self.filtered_columns
-        ]
+        columns = self.list_key_columns()
         key = ", ".join(columns)
         # In SQLite, a lock key has its text in lower case. An ordered claim filters by stored values.
         collation = "NOCASE" if clause else "BINARY"
@@ -106,19 +114,31 @@ class Claim:
         )
         outputs = tokens.get_text(start, sources)
         if selects_keys:
-            outputs = f"{outputs}, {key}" if self.select.args.get("order") else f"SELECT {key}"
-        pieces = [
-            outputs,
-            tokens.get_text(sources, where),
-            f"WHERE ({tokens.get_text(where + 1, tail)}) AND" if where < tail else "WHERE",
-            f"coalesce(({folded_key}) IN ({self._build_key_list(dialect)}), false)",
-            f"= :{IS_INCLUDED_PARAMETER}",
-            *(f"AND {condition}" for condition in self.conditions),
-            remove_locking_clauses(tokens.get_text(tail, end), dialect),
-            f"OFFSET {offset}" if offset else "",
-            "" if offset is None or clause is None else tokens.get_text(clause.start, clause.stop),
-        ]
-        texts = [sql[: tokens.items[start].start], " ".join(pieces), sql[tokens.items[end].start :]]
+            outputs = f"{outputs}, {key}" if self.is_ordered else f"SELECT {key}"
+        key_list, limit = self._build_key_list(dialect), tokens.get_text(tail, end)
+        limit = remove_locking_clauses(limit, dialect)
+
+        def build_select(exclusion: str) -> str:
+            """Inside `coalesce`, `exclusion` does not change the planner's estimate."""
+            pieces = [
+                outputs,
+                tokens.get_text(sources, where),
+                f"WHERE ({tokens.get_text(where + 1, tail)}) AND" if where < tail else "WHERE",
+                f"coalesce(({folded_key}) IN ({key_list}){exclusion}, false) = :{IS_INCLUDED_PARAMETER}",
+                *(f"AND {condition}" for condition in self.conditions),
+                limit,
+                f"OFFSET {offset}" if offset else "",
+                "" if offset is None or clause is None else tokens.get_text(clause.start, clause.stop),
+            ]
+            return " ".join(pieces)
+
+        if self.preference:  # The second branch runs only if the first has not reached the limit.
+            branches = (build_select(f" OR {negation}({self.preference})") for negation in ("NOT ", ""))
+            select = " UNION ALL ".join(f"SELECT * FROM ({each}) AS dejima_claim" for each in branches)
+            select += f" {limit}"
+        else:
+            select = build_select("")
+        texts = [sql[: tokens.items[start].start], select, sql[tokens.items[end].start :]]
         return [remove_locking_clauses(text, dialect) for text in texts] if dialect == "sqlite" else texts
 
     def _build_key_list(self, dialect: str) -> str:

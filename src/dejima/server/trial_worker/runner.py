@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any, cast
 
 from dejima.backends.postgresql.database import PostgresqlDatabase
+from dejima.engine.claims.stripes import StripeOwner
 from dejima.engine.interface import Step
 from dejima.engine.jobs import Apply, CaptureStep, Job, RunLargeStep, RunTrials, TrialJob
 from dejima.engine.reconfigurable_database import ManagedDatabase
@@ -52,6 +53,7 @@ class WorkerJobRunner(JobRunner):
     ) -> None:
         super().__init__(database, on_failure)
         self._channels: list[ChannelToWorker] = []
+        self._worker_count = worker_count
         self._supervisors = [
             asyncio.create_task(self._supervise_worker(index)) for index in range(worker_count)
         ]
@@ -72,16 +74,19 @@ class WorkerJobRunner(JobRunner):
         return [each for each in self._channels if each.is_ready and not each.adapter.is_closed]
 
     def _select_channel(self, steps: list[Step]) -> ChannelToWorker | None:
-        """Return None if the peer should run `steps`. Claims see each other only within one worker."""
+        """Return None if the peer should run `steps`.
+
+        SKIP LOCKED with ORDER BY has no stripes, and such claims see each other only within one worker.
+        """
         if not (channels := self._list_ready_channels()):
             return None
         adapter = channels[0].adapter
         if adapter.get_problem() or all(map(adapter.requests.may_be_copy, steps)):
             return None
         least_busy = min(channels, key=lambda each: len(each.running_jobs))
-        return (
-            least_busy if least_busy is channels[0] or not adapter.requests.has_claim(steps) else channels[0]
-        )
+        if least_busy is not channels[0] and adapter.requests.has_claim(steps, is_ordered=True):
+            return channels[0]
+        return least_busy
 
     def _finish_apply(self, job: Apply, on_result: OnResult, result: Any) -> None:
         if channels := self._list_ready_channels():
@@ -121,6 +126,7 @@ class WorkerJobRunner(JobRunner):
         try:
             await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=peer_socket)
             channel.send_message(channel.adapter.create_attachment())
+            channel.send_message(StripeOwner(channel.worker_index, self._worker_count))
             while not channel.adapter.is_closed:
                 if closing.done() or channel.silent_check_count >= MAX_SILENT_CHECK_COUNT:
                     cause = "it has exited" if closing.done() else "it has stalled"

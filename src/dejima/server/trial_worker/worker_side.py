@@ -10,6 +10,7 @@ from typing import Any
 
 from dejima.backends.postgresql.attachment import Attachment
 from dejima.backends.postgresql.database import attach_database
+from dejima.engine.claims.stripes import StripeOwner
 from dejima.engine.jobs import CheckServer, RunTrials
 from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.model.changes import WRITE, LockKey
@@ -56,6 +57,8 @@ class _Worker(AdapterChannel):
                         self.add_names(message)
                     case Attachment():
                         self._attach_database(message)
+                    case StripeOwner():
+                        self.adapter.executor.claims.stripe_owner = message
         except Exception as error:
             self._report_failure(error)
 

@@ -132,12 +132,14 @@ class RequestRunner:
         plan = self.copies.find_candidate_plan(step) if step.incoming else None
         return plan is not None and not plan.view.reject_checks
 
-    def has_claim(self, steps: Sequence[Step]) -> bool:
-        """Return whether `steps` probably claim rows with SKIP LOCKED."""
-        return bool(self._executor.claims.key_names) and (
-            any("locked" in each.sql.lower() for step in steps for each in step.statements)
-            or has_skipping_claim(steps, self._runner.views, self._executor)
-        )
+    def has_claim(self, steps: Sequence[Step], *, is_ordered: bool = False) -> bool:
+        """Return whether `steps` probably claim rows with SKIP LOCKED and, if `is_ordered`, with ORDER BY."""
+        if not self._executor.claims.key_names:
+            return False
+        texts = (each.sql.lower() for step in steps for each in step.statements)
+        if any("locked" in text and ("order" in text or not is_ordered) for text in texts):
+            return True
+        return has_skipping_claim(steps, self._runner.views, self._executor, is_ordered=is_ordered)
 
     def build_refused_trial(self, request: TrialRequest, error: StepError, locks: LockSet) -> Trial:
         refusal = error.build_refusal(self._peer)
