@@ -25,7 +25,14 @@ from dejima.protocol.peer import Peer
 from dejima.protocol.recovery import RecoveredState
 from dejima.verification.bench.benchmarks import create_workload, generate_directory
 from dejima.verification.bench.parameters import GimletParameters
-from dejima.verification.bench.workload import LatencyClass, Operation, Shard, StreamBlockedError
+from dejima.verification.bench.pauses import list_relations, schedule_pauses
+from dejima.verification.bench.workload import (
+    SHARED_CLASSES,
+    LatencyClass,
+    Operation,
+    Shard,
+    StreamBlockedError,
+)
 from dejima.verification.simulation.database import ReusableDatabase
 from dejima.verification.simulation.scans import SimulatedScanRunner
 from dejima.verification.simulation.scheduler import Scheduler
@@ -95,6 +102,7 @@ class Machine:
         self._is_running = self._needs_sync = self._is_syncing = False
         self._record_count = 0
         self._deadline = math.inf
+        self._resume_time = 0.0
 
     def add_event(self, handler):
         """Call `handler` with the time in the next pass."""
@@ -106,12 +114,17 @@ class Machine:
         self.sync_seconds, self.link_seconds = arguments.slow_sync_ms / 1000, arguments.slow_link_ms / 1000
         self.work["pause"] = arguments.pause_seconds
 
+    def pause_for(self, seconds):
+        self._resume_time = self._scheduler.now + seconds
+
     def receive_frame(self, sender, messages, now):
         for message in messages:
             self.node.handle_message(sender, message, now)
 
     def _run_pass(self):
         self._is_running, now = True, START_TIME + self._scheduler.now
+        if (seconds := self._resume_time - self._scheduler.now) > 1e-9:
+            return self._scheduler.schedule(seconds, self._run_pass)
         events, self._events = self._events, []
         for handler in events:
             handler(now)
@@ -257,6 +270,16 @@ def print_latencies(samples, slow_node):
         print("  p99 of each second:", *(f"{compute_percentile(each, 99):.0f}" for _, each in seconds))
 
 
+def print_pause_impact(samples, pauses):
+    groups = defaultdict(list)
+    for sample in samples:
+        if sample.operation.latency_class in SHARED_CLASSES:
+            for relation in list_relations(sample.start_time, sample.operation.route, pauses):
+                groups[sample.operation.latency_class.value, relation].append(sample)
+    for names, group in sorted(groups.items()):
+        print(*names, *(f"p{rank} {compute_percentile(group, rank):.0f}" for rank in (50, 90, 99)))
+
+
 def compute_percentile(samples, rank):
     latencies = sorted(math.inf if each.error_code else each.end_time - each.start_time for each in samples)
     return 1000 * (latencies[len(latencies) * rank // 100] + CLIENT_SECONDS)
@@ -271,6 +294,7 @@ def main():
     parser.add_argument("--slow-sync-ms", type=float, default=1000 * SYNC_SECONDS)
     parser.add_argument("--pause-seconds", type=float, default=0)
     parser.add_argument("--slow-link-ms", type=float, default=0, help="added to what the slow node sends")
+    parser.add_argument("--random-pauses", action="store_true", help="as for `dejima bench gimlet`")
     parser.add_argument("--no-delegation", action="store_true")
     arguments = parser.parse_args()
     parameters = GimletParameters(scale=0.05, rides_per_vehicle=1, delegation=not arguments.no_delegation)
@@ -282,7 +306,16 @@ def main():
             WARMUP_SECONDS + 1, model.machines[arguments.slow_node].start_fault, arguments
         )
     workload = create_workload(parameters, Shard(0, 1), arguments.seed)
-    print_latencies(run_load(model, workload, arguments.rate, arguments.duration), arguments.slow_node)
+    peers = [name for name, machine in model.machines.items() if isinstance(machine.node, Peer)]
+    pauses = list(schedule_pauses(peers, arguments.duration * arguments.random_pauses, arguments.seed))
+    for pause in pauses:
+        model.scheduler.schedule(
+            WARMUP_SECONDS + pause.at_seconds, model.machines[pause.node].pause_for, pause.duration_seconds
+        )
+    samples = run_load(model, workload, arguments.rate, arguments.duration)
+    print_latencies(samples, arguments.slow_node)
+    if pauses:
+        print_pause_impact(samples, pauses)
     counters = Counter()
     for machine in model.machines.values():
         counters.update(machine.node.get_status(0).counters if isinstance(machine.node, Peer) else {})

@@ -148,6 +148,10 @@ def run_gimlet(
     hot_zone_rate: HotZoneRate = LOAD.hot_zone_rate,
     hot_zone_rejected_percent: HotZoneRejectedPercent = LOAD.hot_zone_rejected_percent,
     fault: FaultText = None,
+    random_pauses: Annotated[
+        bool,
+        Option("--random-pauses", help="In every second interval of 4 s, pause a random member each second."),
+    ] = False,
     delay_ms: DelayMs = DEFAULT_DELAY_MS,
     round_trip_ms: RoundTripMs = 0,
     bucket_ms: BucketMs = 1000,
@@ -199,6 +203,7 @@ def run_gimlet(
         round_trip_ms,
         bucket_ms,
         json_file,
+        has_random_pauses=random_pauses,
     )
 
 
@@ -448,6 +453,8 @@ def _run_locally(
     round_trip_ms: float,
     bucket_ms: int,
     json_file: Path | None,
+    *,
+    has_random_pauses: bool = False,
 ) -> None:
     from dejima.verification.bench.benchmarks import generate_directory
     from dejima.verification.bench.display import publish_report
@@ -465,6 +472,7 @@ def _run_locally(
         directory=directory,
         process_count=process_count,
         fault=fault,
+        has_random_pauses=has_random_pauses,
         bucket_seconds=bucket_ms / 1000,
         round_trip_ms=round_trip_ms,
     )

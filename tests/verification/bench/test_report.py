@@ -15,6 +15,7 @@ from dejima.verification.bench.history import (
     write_summary,
 )
 from dejima.verification.bench.parameters import BenchmarkError, FaultWindow, Load
+from dejima.verification.bench.pauses import schedule_pauses, summarize_pauses
 from dejima.verification.bench.report import compute_percentiles, summarize_history
 from dejima.verification.bench.resource_report import add_usage
 from dejima.verification.bench.resources import HostUsage, ProcessUsage
@@ -177,3 +178,31 @@ def test_cpu_time_per_write_is_divided_among_threads_workers_and_postgresql(tmp_
     assert report["cpu_ms_per_write"]["app"] == expected
     assert report["cpu_ms_per_write"]["all"] == expected | {"postgresql": 90}
     assert report["main_thread_percent"] == {"p50": 50, "p90": 50, "max": 50, "busiest_node": "app_1"}
+
+
+def test_pause_report_separates_writes_by_arrival_and_route(tmp_path):
+    pauses = [FaultWindow("hub", 1.0, 0.4)]
+    samples = [
+        create_sample(0.1, 0.01, route_index=2),
+        create_sample(0.8, 0.02),
+        create_sample(1.2, 0.03),
+        create_sample(0.9, 0.6, route_index=2),
+    ]
+    write_shard(tmp_path, Shard(0, 1), samples)
+
+    relations = summarize_pauses(read_history(tmp_path), pauses)["classes"]["standard"]
+
+    assert {name: (entry["count"], entry["max_ms"]) for name, entry in relations.items()} == {
+        "baseline": (1, 10),
+        "avoiding": (2, 30),
+        "avoiding_during_pause": (1, 30),
+        "needing": (1, 600),
+    }
+
+
+def test_pauses_fall_into_every_second_interval():
+    pauses = list(schedule_pauses(["app", "hub"], 16, seed=1))
+
+    assert [int(pause.at_seconds) for pause in pauses] == [4, 5, 6, 7, 12, 13, 14, 15]
+    assert all(int(pause.end_seconds) == int(pause.at_seconds) for pause in pauses)
+    assert all(0.05 <= pause.duration_seconds <= 0.5 for pause in pauses)

@@ -11,6 +11,7 @@ from rich.table import Column, Table
 from dejima.frontends.monitor import PHASES as ORIGIN_PHASES
 from dejima.protocol.tracing import PHASES as ATTEMPT_PHASES
 from dejima.verification.bench.parameters import BenchmarkError
+from dejima.verification.bench.pauses import RELATIONS
 from dejima.verification.bench.report import PERCENTILES, Report
 from dejima.verification.bench.resource_report import CPU_PARTS
 from dejima.verification.bench.workload import SHARED_CLASSES
@@ -73,6 +74,8 @@ def publish_report(report: Report, json_file: Path | None) -> None:
         console.print("\n".join(_describe_trend(report["trend"])))
     for impact in filter(None, (report.get("fault"), *report.get("fault_windows", ()))):
         console.print(_create_phase_table(impact))
+    if "pauses" in report:
+        console.print(_create_pause_table(report["pauses"]))
     if "setup_seconds" in report:
         console.print(f"setup: {report['setup_seconds']} s, verification: {report['report_seconds']} s")
     console.print(f"committed shared writes: {report['committed_per_second']}/s")
@@ -167,6 +170,21 @@ def _create_phase_table(impact: Report) -> Table:
             for name in PRINTED_PHASES
         )
         table.add_row(relation, *cells)
+    return table
+
+
+def _create_pause_table(pauses: Report) -> Table:
+    table = _create_table(
+        f"{len(pauses['windows'])} pauses", ("count", "infinite", *PERCENTILES, "p99 ratio")
+    )
+    for name, relations in sorted(pauses["classes"].items(), reverse=True):
+        for relation in filter(relations.__contains__, RELATIONS):
+            entry, baseline = relations[relation], relations.get("baseline")
+            latencies = (f"{entry[percentile]:.1f}" for percentile in PERCENTILES)
+            ratio = f"{entry['p99_ms'] / baseline['p99_ms']:.2f}" if baseline else ""
+            table.add_row(
+                f"{name} {relation}", str(entry["count"]), str(entry["infinite_count"]), *latencies, ratio
+            )
     return table
 
 

@@ -30,6 +30,12 @@ from dejima.verification.bench.parameters import (
     read_parameters,
     validate_load,
 )
+from dejima.verification.bench.pauses import (
+    INTERVAL_SECONDS,
+    inject_pauses,
+    schedule_pauses,
+    summarize_pauses,
+)
 from dejima.verification.bench.regions import list_region_peers, read_histories
 from dejima.verification.bench.report import Report, summarize_history, summarize_violations
 from dejima.verification.bench.resource_report import add_usage
@@ -55,11 +61,16 @@ def run_benchmark(
     directory: Path | None = None,
     process_count: int = 0,
     fault: Fault | None = None,
+    has_random_pauses: bool = False,
     bucket_seconds: float = 1.0,
     round_trip_ms: float = 0.0,
 ) -> Report:
     """Run on a new cluster in `directory`, by default a temporary one. `process_count=0` follows the rate."""
     validate_load(parameters, load)
+    if has_random_pauses and (fault or load.duration_seconds < 2 * INTERVAL_SECONDS):
+        raise BenchmarkError(
+            f"--random-pauses requires --duration {2 * INTERVAL_SECONDS} or more, and no --fault"
+        )
     setup_time = time.monotonic()
     with create_cluster(parameters, directory) as cluster:
         if fault is not None:
@@ -72,7 +83,7 @@ def run_benchmark(
         start_all_nodes(cluster)
         measurements: Report = {"setup_seconds": round(time.monotonic() - setup_time, 1)}
         print(f"Running for {load.warmup_seconds:g} + {load.duration_seconds:g} s", file=sys.stderr)
-        measurements |= _apply_load(cluster, load, process_count, fault)
+        measurements |= _apply_load(cluster, load, process_count, fault, has_random_pauses)
         if round_trip_ms and cluster.proxy:
             measurements["proxy"] = summarize_proxy(cluster.proxy.fetch_statistics(), round_trip_ms)
         print("Verifying", file=sys.stderr)
@@ -156,16 +167,24 @@ def _validate_fault(cluster: LocalCluster, fault: Fault) -> None:
             raise BenchmarkError(f"fault voter {voter!r} is not one of {', '.join(cluster.manifest.peers)}")
 
 
-def _apply_load(cluster: LocalCluster, load: Load, process_count: int, fault: Fault | None) -> Report:
+def _apply_load(
+    cluster: LocalCluster, load: Load, process_count: int, fault: Fault | None, has_random_pauses: bool
+) -> Report:
     shards = list_shards(load, process_count)
     directory = cluster.directory
     with run_shards(directory, directory / "history", load, shards) as running_load:
         start_time = running_load.start_time + load.warmup_seconds
         if cluster.proxy:
             cluster.proxy.measure_interval(start_time, start_time + load.duration_seconds)
-        if fault is None:
-            return {}
-        entry = inject_fault(cluster, fault, start_time)
+        if has_random_pauses:
+            pauses = list(schedule_pauses(list(cluster.manifest.peers), load.duration_seconds, load.seed))
+            pauses = inject_pauses(cluster, pauses, start_time)
+        elif fault is not None:
+            entry = inject_fault(cluster, fault, start_time)
+    if has_random_pauses:
+        return {"pauses": summarize_pauses(read_history(directory / "history"), pauses)}
+    if fault is None:
+        return {}
     window = FaultWindow(fault.node, entry["at_seconds"], entry["duration_seconds"])
     return {
         "fault": entry
