@@ -10,8 +10,9 @@ from dejima.protocol.attempts import participant
 from dejima.protocol.attempts.cascade import Cascade
 from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.attempts.coordinator import Coordinator
-from dejima.protocol.attempts.participant import Participant
+from dejima.protocol.attempts.logged_table import LoggedAttemptTable
 from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.attempts.resolver import Resolver
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.consensus.fencing import Fencing
@@ -97,7 +98,7 @@ def omit_read_locks(original, table, owner, locks, *arguments):
     return original(table, owner, {key: mode for key, mode in locks.items() if mode != READ}, *arguments)
 
 
-@replace_method(AttemptTable, "restore_attempt")
+@replace_method(LoggedAttemptTable, "restore_attempt")
 def forget_prepared_attempts(original, ledger, records):
     ledger._fencing.unresolved.clear()
 
@@ -109,7 +110,7 @@ def acknowledge_after_own_apply(original, delivery, sender, confirm):
         delivery._attempts._transactions.acknowledge_attempt((sender, confirm.number))
 
 
-@replace_method(Participant, "_seal_attempt")
+@replace_method(Resolver, "_seal_attempt")
 def presume_abort(original, self, participation):
     self._handle_sealed(participation.attempt_id, None)
 

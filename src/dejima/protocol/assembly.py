@@ -8,58 +8,41 @@ from typing import Any
 from dejima.engine.copies.scans import ScanRunner
 from dejima.engine.jobs import LockEstimator
 from dejima.protocol import messages, recovery_messages, reservation_messages
-from dejima.protocol.attempts.amendments import RoundGrants
+from dejima.protocol.attempt_host import AttemptHost
 from dejima.protocol.attempts.chunk_trials import ChunkTrials
-from dejima.protocol.attempts.coordinator import Coordinator
-from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.large_trials import LargeTrials
-from dejima.protocol.attempts.lock_waits import LockWaits
-from dejima.protocol.attempts.participant import Participant
+from dejima.protocol.attempts.logged_table import LoggedAttemptTable
 from dejima.protocol.attempts.prepared_sessions import SessionPreparer
-from dejima.protocol.attempts.propagation import Propagator
+from dejima.protocol.attempts.resolver import Resolver
 from dejima.protocol.attempts.speculation import Speculator
-from dejima.protocol.attempts.staging import Stager
-from dejima.protocol.attempts.steps import StepBuilder
-from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.transfer import DeltaTransfer
-from dejima.protocol.attempts.trials import AttemptTrials
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus import witness_messages
 from dejima.protocol.consensus.consensus import Consensus
-from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.consensus.logged_delivery import LoggedDelivery
 from dejima.protocol.consensus.vouching import Vouching
-from dejima.protocol.consensus.witness_view import WitnessView
 from dejima.protocol.contention.coalescing import Coalescer
 from dejima.protocol.contention.delegation import ContentionRouter
-from dejima.protocol.contention.hot_keys import HotKeys
-from dejima.protocol.contention.range_queue import RangeScheduler
-from dejima.protocol.contention.ranges import ClaimedRanges
 from dejima.protocol.contention.scheduler import Scheduler
 from dejima.protocol.contention.tickets import Tickets
 from dejima.protocol.contention.turn_host import TurnHost
 from dejima.protocol.contention.turn_queue import TurnQueue
 from dejima.protocol.interface import (
+    MessageHandlers,
     ProtocolViolationError,
 )
-from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.key_digests import KeyDigester
-from dejima.protocol.links import LinkMonitor
-from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.absence import AbsenceTracker
 from dejima.protocol.membership.absent_member_table import AbsentMemberTable
-from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.manager import Reconfiguration
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import Tracker
-from dejima.protocol.outbox import Outbox
 from dejima.protocol.recovery import RecoveredState
 from dejima.protocol.sequencer.apply_queue import ApplyQueue
 from dejima.protocol.sequencer.barrier import SnapshotBarrier
-from dejima.protocol.sequencer.history import CommitHistory
-from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.status import create_status
 from dejima.protocol.transactions.clients import ClientRequests
@@ -70,12 +53,17 @@ from dejima.protocol.transactions.results import ResultLookup
 from dejima.protocol.transactions.retries import RetryTable
 from dejima.protocol.transactions.sessions import Sessions
 from dejima.protocol.transactions.table import TransactionTable
-from dejima.protocol.trial_runner import TrialRunner
+from dejima.protocol.workers.requests import RequestServer
+from dejima.protocol.workers.routing import AttemptRouter
+from dejima.protocol.workers.sequencer import Sequencer
 
-_Handlers = dict[type, Callable[[str, Any], None]]
 
+class PeerAssembly(AttemptHost):
+    _fencing: Fencing
+    _consensus: Consensus
+    _attempts: LoggedAttemptTable
+    _delivery: LoggedDelivery
 
-class PeerAssembly:
     def __init__(
         self,
         files: Files,
@@ -88,19 +76,17 @@ class PeerAssembly:
     ) -> None:
         """The database must durably hold the commits up to `recovered.position`."""
         name = files.config.name
-        self._roster = roster = Roster(name, files.alliance)
-        self._clock = clock = Clock(now)
-        self._outbox = outbox = Outbox(name)
-        self._locks = locks = LockTable()
-        self._jobs = jobs = JobQueue(outbox)
-        history = CommitHistory(recovered.position)
-        self._runner = runner = TrialRunner(clock, outbox, jobs, history, locks, estimator)
-        self._links = links = LinkMonitor(roster, clock, outbox)
-        self._detector = detector = FailureDetector(roster, clock, outbox, links)
-        self._groups = groups = Groups(roster, outbox, recovered.groups)
-        tracker = Tracker(clock, groups, scans)
-
-        self._view = view = WitnessView(roster, detector)
+        roster, clock = Roster(name, files.alliance), Clock(now)
+        super().__init__(roster, clock, estimator, recovered.groups, recovered.position)
+        outbox, locks, jobs, history, runner = (
+            self._outbox,
+            self._locks,
+            self._jobs,
+            self._history,
+            self._runner,
+        )
+        links, detector, groups, view = self._links, self._detector, self._groups, self._view
+        self._tracker = tracker = Tracker(clock, groups, scans)
         self._fencing = fencing = Fencing(roster, clock, outbox, random, view, recovered)
         self._consensus = consensus = Consensus(roster, clock, outbox, random, view, detector, fencing)
         self._order = order = TimestampOrder(roster, clock, outbox, recovered.timestamp)
@@ -124,13 +110,13 @@ class PeerAssembly:
         self._transactions = transactions = TransactionTable(
             roster, clock, outbox, locks, lookup, apply_queue, recovered.unacknowledged
         )
-        self._attempts = attempts = AttemptTable(
+        self._attempts = attempts = LoggedAttemptTable(
             roster,
             clock,
             outbox,
-            fencing,
             locks,
             runner,
+            fencing,
             order,
             apply_queue,
             transactions,
@@ -142,16 +128,16 @@ class PeerAssembly:
             for record in revisions.values():
                 if missing_locks := estimator.list_missing_locks(record.locks, record.commit):
                     locks.grant(attempts.participations[record.attempt_id], missing_locks)
-        self._delivery = delivery = Delivery(
+        self._delivery = delivery = LoggedDelivery(
             roster, clock, outbox, random, detector, view, fencing, order, attempts, recovered
         )
         self._vouching = Vouching(
             roster, clock, outbox, detector, fencing, groups, apply_queue, attempts, recovered
         )
-        self._handlers: dict[str, _Handlers] = {}
+        self._handlers: dict[str, MessageHandlers] = {}
         """By sender, for the nodes that have sent a message."""
         self._absent_members = AbsentMemberTable(clock, jobs, locks, runner, fencing, apply_queue)
-        self._absences = absences = AbsenceTracker(
+        self._absences = AbsenceTracker(
             roster,
             clock,
             outbox,
@@ -163,80 +149,23 @@ class PeerAssembly:
             self._absent_members,
             self._handlers,
         )
-        hot_keys = HotKeys(roster, clock)
-        steps = StepBuilder(roster, transactions)
-        trials = AttemptTrials(outbox, locks, runner, tracker, steps, absences)
         self._transfer = transfer = DeltaTransfer(clock, outbox, random, detector, groups, attempts)
         chunk_trials = ChunkTrials(roster, jobs, history, locks, runner, tracker, transfer)
         speculator = Speculator(
             clock, outbox, fencing, locks, runner, tracker, attempts, transfer, chunk_trials
         )
         large_trials = LargeTrials(roster, outbox, estimator, chunk_trials, speculator)
-        round_grants = RoundGrants(outbox)
-        propagator = Propagator(roster, outbox, random, groups, steps, trials, transfer, round_grants)
-        self._ranges = ranges = ClaimedRanges(roster, clock, outbox, estimator, locks, runner, attempts)
-        lock_waits = LockWaits(outbox, locks, hot_keys, attempts, trials, ranges)
-        executor = Executor(
-            roster,
-            clock,
-            history,
-            runner,
-            detector,
-            fencing,
-            consensus,
-            groups,
-            ranges,
-            lock_waits,
-            attempts,
-            steps,
-            trials,
-            large_trials,
-            Stager(clock, jobs, runner),
-            propagator,
+        self._resolver = Resolver(
+            roster, clock, outbox, detector, fencing, consensus, order, transactions, attempts, delivery
         )
-        self._participant = participant = Participant(
-            roster,
-            clock,
-            outbox,
-            detector,
-            links,
-            fencing,
-            consensus,
-            groups,
-            order,
-            transactions,
-            attempts,
-            executor,
-            delivery,
-        )
-        self._coordinator = coordinator = Coordinator(
-            roster,
-            clock,
-            outbox,
-            detector,
-            links,
-            view,
-            fencing,
-            consensus,
-            locks,
-            order,
-            hot_keys,
-            attempts,
-            executor,
-            participant,
-            delivery,
-            round_grants,
-            absences,
-        )
-
+        self._assemble_roles(random, large_trials, transactions.by_ticket, tracker, None)
+        hot_keys, participant, coordinator = self._hot_keys, self._participant, self._coordinator
+        self._resolver.participant = participant
         retries = RetryTable(roster, clock, outbox, detector, locks, transactions, delivery)
         coalescer = Coalescer(
             roster, clock, outbox, estimator, locks, hot_keys, transactions, retries, coordinator, delivery
         )
         participant.add_transferred_steps = Tickets(roster, locks, attempts, coordinator, coalescer).add_steps
-        self._range_scheduler = RangeScheduler(
-            roster, clock, outbox, random, order, ranges, attempts, coordinator, delivery
-        )
         self._scheduler = Scheduler(
             roster, clock, estimator, hot_keys, transactions, retries, coordinator, coalescer, runner
         )
@@ -321,33 +250,105 @@ class PeerAssembly:
             delivery,
             self._absent_members,
         )
+        self._assemble_sequencer()
         self._is_checking_server = False
         self._unlogged_prepared_ids: list[str] = []
         self._handlers[name] = self._create_peer_handlers()
         self._witness_handlers = self._create_witness_handlers()
+        self.workers.connect_peer(self._handlers[name], self._witness_handlers, self._dispatch_message)
 
-    def _create_peer_handlers(self) -> _Handlers:
+    def _assemble_sequencer(self) -> None:
+        roster, clock, outbox, fencing, consensus = (
+            self._roster,
+            self._clock,
+            self._outbox,
+            self._fencing,
+            self._consensus,
+        )
+        attempts, delivery, participant = self._attempts, self._delivery, self._participant
+        router = AttemptRouter(
+            roster,
+            self._estimator,
+            fencing,
+            self._groups,
+            attempts,
+            participant,
+            delivery,
+            self._router.queues,
+        )
+        self._request_server = RequestServer(
+            roster,
+            clock,
+            outbox,
+            self._links,
+            fencing,
+            consensus,
+            self._locks,
+            self._history,
+            self._runner,
+            self._hot_keys,
+            attempts,
+            delivery,
+            router,
+        )
+        self.workers = Sequencer(
+            roster,
+            clock,
+            outbox,
+            self._detector,
+            self._view,
+            fencing,
+            consensus,
+            self._groups,
+            self._history,
+            self._order,
+            self._absent_members,
+            participant,
+            self._coordinator,
+            router,
+            self._request_server,
+            self._is_steady,
+        )
+
+    def _is_steady(self) -> bool:
+        """Return whether no start, reconfiguration, schema change or database outage is in progress."""
+        return self._fencing.is_current and not (
+            self._fencing.fence_reason
+            or self._tracker.is_enabled
+            or self._groups.unstarted
+            or self._runner.is_paused
+            or self._jobs.is_reopening()
+            or self._locks.has_exclusive_owner()
+            or self._links.has_database_problem()
+        )
+
+    def _dispatch_message(self, sender: str, message: Any) -> None:
+        try:
+            handler = self._handlers[sender][type(message)]
+        except KeyError:
+            handler = self._find_handler(sender, type(message))
+        if self._fencing.fence_reason:
+            return
+        if self._detector.unreachable or self._detector.unprobed:
+            self._detector.handle_contact(sender)
+        handler(sender, message)
+
+    def _create_peer_handlers(self) -> MessageHandlers:
         return {
-            messages.Delta: self._participant.handle_delta,
-            messages.DeltaOffer: partial(self._transfer.handle_offer, self._participant.handle_delta),
+            **self._create_attempt_handlers(),
+            messages.DeltaOffer: partial(
+                self._transfer.handle_offer, self._request_server.handle_large_delta
+            ),
             messages.ChunkRequest: self._transfer.handle_request,
-            messages.ChunkReply: partial(self._transfer.handle_reply, self._participant.handle_delta),
-            messages.Progress: self._coordinator.handle_progress,
-            messages.RoundGrant: self._participant.handle_round_grant,
-            messages.Proceed: self._participant.handle_proceed,
-            messages.Vote: self._coordinator.handle_vote,
+            messages.ChunkReply: partial(
+                self._transfer.handle_reply, self._request_server.handle_large_delta
+            ),
             messages.QueueHost: self._coordinator.handle_queue_host,
-            messages.Wound: self._coordinator.handle_wound,
-            messages.Blocking: self._coordinator.handle_blocking,
-            messages.FloorRequest: self._coordinator.handle_floor_request,
             messages.Floor: self._order.handle_floor,
             messages.Decision: self._attempts.handle_decision,
             messages.Finished: self._attempts.handle_finished,
-            messages.Unavailable: self._absences.handle_unavailable,
-            messages.Confirm: self._delivery.handle_confirm,
             messages.Query: self._coordinator.handle_query,
-            messages.Recheck: self._participant.handle_recheck,
-            messages.Stalled: self._participant.handle_stalled,
+            messages.Stalled: self._resolver.handle_stalled,
             messages.TurnRequest: self._turns.handle_request,
             messages.TurnEnd: self._turns.handle_end,
             messages.TurnGrant: self._router.handle_grant,
@@ -368,7 +369,7 @@ class PeerAssembly:
             **self._create_liveness_handlers(),
         }
 
-    def _create_witness_handlers(self) -> _Handlers:
+    def _create_witness_handlers(self) -> MessageHandlers:
         return {
             witness_messages.BallotReply: self._consensus.handle_reply,
             witness_messages.WatchReply: self._coordinator.handle_watch_reply,
@@ -381,7 +382,7 @@ class PeerAssembly:
             **self._create_liveness_handlers(),
         }
 
-    def _create_liveness_handlers(self) -> _Handlers:
+    def _create_liveness_handlers(self) -> MessageHandlers:
         return {
             messages.Ping: self._links.handle_ping,
             messages.Pong: self._detector.handle_pong,

@@ -114,5 +114,9 @@ class Clock:
 
     def record_decision_time(self, seconds: float) -> None:
         """Outliers are clipped, so that one failure does not delay the detection of the next."""
-        self.typical_seconds += (min(seconds, 3 * self.typical_seconds + 0.001) - self.typical_seconds) / 16
-        self.slack_ticks = min(int(2 * self.typical_seconds / TICK_SECONDS), _MAX_SLACK_TICKS)
+        typical = self.typical_seconds
+        self.set_typical_seconds(typical + (min(seconds, 3 * typical + 0.001) - typical) / 16)
+
+    def set_typical_seconds(self, seconds: float) -> None:
+        self.typical_seconds = seconds
+        self.slack_ticks = min(int(2 * seconds / TICK_SECONDS), _MAX_SLACK_TICKS)

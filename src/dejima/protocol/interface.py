@@ -18,6 +18,8 @@ ReplyCallback = Callable[[Outcome], None]
 
 ResultCallback = Callable[[Any], None]
 """Identifies a job. The driver passes it to `handle_result` once, and never calls it."""
+MessageHandlers = dict[type, Callable[[str, Any], None]]
+"""By the type of a message. Each gets the sender and the message."""
 
 
 class ProtocolViolationError(Exception):

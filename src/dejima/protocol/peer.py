@@ -5,13 +5,12 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
-from dejima.config.model import FAILOVER_TIMEOUT_SECONDS, Alliance
+from dejima.config.model import Alliance
 from dejima.engine.interface import Commit
 from dejima.engine.jobs import CheckServer, DiscardPrepared, Procedure
 from dejima.model.changes import LockSet
 from dejima.model.timings import Timings
 from dejima.model.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
-from dejima.protocol import messages
 from dejima.protocol.assembly import PeerAssembly
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.interface import (
@@ -25,8 +24,10 @@ from dejima.protocol.membership.plan import Files
 from dejima.protocol.records import PeerCheckpoint
 from dejima.protocol.recovery import RecoveredState
 from dejima.protocol.sequencer.apply_queue import QueuedCommit
+from dejima.protocol.sequencer.locks import LockOwner
 from dejima.protocol.transactions.sessions import Session
 from dejima.protocol.transactions.transaction import Transaction
+from dejima.protocol.workers.channel_messages import FailedOver, Unreachable
 
 
 class Peer(PeerAssembly):
@@ -113,17 +114,9 @@ class Peer(PeerAssembly):
         self._participant.refusal = refusal
 
     def handle_message(self, sender: str, message: Any, now: float) -> None:
-        try:
-            handler = self._handlers[sender][type(message)]
-        except KeyError:
-            handler = self._find_handler(sender, type(message))
-        if self._fencing.fence_reason:
-            return
         if now != self._clock.wall_time:
             self._clock.set_time(now)
-        if self._detector.unreachable or self._detector.unprobed:
-            self._detector.handle_contact(sender)
-        handler(sender, message)
+        self._dispatch_message(sender, message)
 
     def handle_durable(self, record_count: int, now: float) -> None:
         self._clock.set_time(now)
@@ -137,11 +130,12 @@ class Peer(PeerAssembly):
 
     def handle_unreachable(self, node: str, now: float) -> None:
         self._detector.handle_connection_failure(node)
+        self.workers.broadcast_notice(Unreachable(node))
 
     def handle_failover(self, node: str, now: float) -> None:
         self._clock.set_time(now)
-        self._clock.failover_end_time = self._clock.now + FAILOVER_TIMEOUT_SECONDS
-        self._coordinator.handle_failover(node)
+        self._handle_failover(node)
+        self.workers.broadcast_notice(FailedOver(node))
 
     def poll(self, now: float) -> Effects:
         if now != self._clock.wall_time:
@@ -150,7 +144,9 @@ class Peer(PeerAssembly):
             self._vouching.release_requests()
             self._lookup.abandon_lookups()
             self._transactions.abandon_transactions()
-            return self._outbox.take_effects()
+            if self.workers.attached:
+                self.workers.update_workers()
+            return self._take_effects()
         self._run_until_idle()
         if self._clock.now >= self._delivery.trim_alarm.time:
             self._delivery.handle_trim_alarm()
@@ -164,10 +160,18 @@ class Peer(PeerAssembly):
         if self.reconfiguration.is_active:
             self.reconfiguration.advance_changes()
             self._run_until_idle()
+        if self.workers.attached and self.workers.update_workers():
+            self._run_until_idle()
         if self._lookup.waiting:
             self._lookup.submit_lookups()
         self._runner.submit_trials()
-        return self._outbox.take_effects()
+        return self._take_effects()
+
+    def _take_effects(self) -> Effects:
+        effects = self._outbox.take_effects()
+        if self.workers.attached:
+            effects.channel_batches = self.workers.take_batches()
+        return effects
 
     def get_deadline(self) -> float:
         return (
@@ -200,12 +204,6 @@ class Peer(PeerAssembly):
             *self._apply_queue.list_unapplied(),
         ]
 
-    def validate_state(self) -> None:
-        """Raise `InvalidStateError` if the state of an attempt breaks an invariant."""
-        for participation in self._attempts.participations.values():
-            participation.validate_state()
-        self._coordinator.validate_state()
-
     def _run_until_idle(self) -> None:
         """Run every internal work queue until all are empty or wait for an event."""
         name, loopback = self._roster.name, self._outbox.loopback
@@ -225,10 +223,8 @@ class Peer(PeerAssembly):
             for queue in self._router.queues.values():
                 if queue.grant or queue.sessions:
                     queue.start_granted_turn()
-            if self._runner.runnable:
-                self._runner.advance_runnable()
-            if self._ranges.active or self._range_scheduler.queues:
-                self._advance_ranges()
+            if self._runner.runnable or self._ranges.active or self._range_scheduler.queues:
+                self._advance_attempts()
             if voters:
                 self._send_votes()
             if not (
@@ -240,43 +236,22 @@ class Peer(PeerAssembly):
             ):
                 return
 
-    def _advance_ranges(self) -> None:
-        """Start the trials and batches of ordered claims that are due. Each can queue further claims."""
-        runner = self._runner
-        while True:
-            runnable_count = len(runner.runnable)
-            self._ranges.start_trials()
-            self._range_scheduler.start_batches()
-            if len(runner.runnable) == runnable_count:
-                return
-            runner.advance_runnable()
+    def _handle_batch_vote(self, participation: ParticipantState) -> None:
+        batch = participation.header.batch
+        if batch is not None and batch.host == self._roster.name and participation.execution:
+            self._turns.handle_execution(participation.attempt_id, participation.cascade.checksums)
 
-    def _send_votes(self) -> None:
-        voters = list(self._attempts.pending_voters)
-        self._attempts.pending_voters.clear()
-        for participation in voters:
-            if not participation.is_decided:
-                self._participant.send_vote(participation)
-                batch = participation.header.batch
-                if batch is not None and batch.host == self._roster.name and participation.execution:
-                    self._turns.handle_execution(participation.attempt_id, participation.cascade.checksums)
+    def _wound_owner(self, holder: LockOwner) -> None:
+        if isinstance(holder, Session):
+            self._sessions.handle_wound(holder)
+        else:
+            super()._wound_owner(holder)
 
-    def _handle_lock_events(self) -> None:
-        locks = self._locks
-        while locks.blocked:
-            if isinstance(waiter := locks.blocked.popleft(), ParticipantState):
-                self._attempts.pending_voters[waiter] = None
-        while locks.wounded:
-            holder = locks.wounded.popleft()
-            if isinstance(holder, Session):
-                self._sessions.handle_wound(holder)
-            elif isinstance(holder, ParticipantState) and not holder.is_decided:
-                self._outbox.send(holder.header.coordinator, messages.Wound(holder.header.number))
-        while locks.woken:
-            if isinstance(waiter := locks.woken.popleft(), Session):
-                self._sessions.handle_wake(waiter)
-            else:
-                self._runner.resume_evaluation(waiter)
+    def _wake_owner(self, waiter: LockOwner) -> None:
+        if isinstance(waiter, Session):
+            self._sessions.handle_wake(waiter)
+        else:
+            super()._wake_owner(waiter)
 
     # The clients' interface.
 

@@ -27,3 +27,7 @@ class RecentMap(Generic[Key, Value]):
         if len(self._current) >= self._capacity:
             self._previous, self._current = self._current, {}
         self._current[key] = value
+
+    def remove(self, key: Key) -> None:
+        self._current.pop(key, None)
+        self._previous.pop(key, None)

@@ -35,6 +35,8 @@ _BUSY_COSTS = {"database_busy": 50, "database_contended": 1, PARTITIONS_CHANGED:
 class Wait(Enum):
     RESUME = auto()
     """Until `TrialRunner.resume_evaluation`. The caller must check again what it waits for."""
+    SEQUENCER = auto()
+    """Until `TrialRunner.continue_evaluation`, which a worker calls with the reply to a request."""
     DATABASE = auto()
     """Until the database is free for another job."""
     POLL = auto()
@@ -102,6 +104,11 @@ class TrialRunner:
             if owner.trace:
                 owner.trace.enter_phase("trial_queue")
 
+    def continue_evaluation(self, owner: LockOwner) -> None:
+        """End a `Wait.SEQUENCER` at once, whatever the database runs."""
+        if (task := self._tasks.get(owner)) is not None:
+            self._advance_task(task, None)
+
     def cancel_evaluation(self, owner: LockOwner) -> None:
         self._tasks.pop(owner, None)
 
@@ -141,11 +148,18 @@ class TrialRunner:
         return self._history.is_stale(trial.locks, trial.snapshot_position, owner.held_locks, ignored)
 
     def lock_trial(
-        self, owner: LockOwner, trial: Trial, is_stale: bool, predecessors: Container[LockOwner] = ()
+        self,
+        owner: LockOwner,
+        trial: Trial,
+        is_stale: bool,
+        predecessors: Container[LockOwner] = (),
+        *,
+        may_be_stale: bool = False,
     ) -> Wait | None:
         """Request the locks of `trial`. Return None if it is valid, or else what to yield before a rerun.
 
         A stale trial keeps its locks, so the next one is stale only if it reads something else.
+        With `may_be_stale`, the caller validates the trial afterwards, and calls this again if it is stale.
         """
         task, locks = self._tasks[owner], trial.locks
         if is_stale:
@@ -163,7 +177,8 @@ class TrialRunner:
                 if step.refusal.code == PARTITIONS_CHANGED:
                     self.on_partitions_changed()
                 return Wait.TICK
-        task.stale_count = 0
+        if not may_be_stale:
+            task.stale_count = 0
         return None
 
     def _get_start_time(self) -> float:
@@ -191,7 +206,7 @@ class TrialRunner:
             self._submit_job(awaited, [task])
         elif awaited is Wait.RESUME:
             task.is_suspended = True
-        else:
+        elif awaited is not Wait.SEQUENCER:
             self._deferred.get(awaited, self.runnable).append(task)
 
     def _submit_job(self, job: RunTrials | CaptureStep | RunLargeStep, tasks: list[_Task]) -> None:

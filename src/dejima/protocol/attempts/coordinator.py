@@ -1,7 +1,7 @@
 """The coordinator role: collects votes until an attempt is quiescent, and proposes its commit."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
@@ -29,9 +29,9 @@ from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.release_order import ReleaseOrder
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
-from dejima.protocol.consensus.consensus import Consensus
+from dejima.protocol.consensus.consensus import Proposer
 from dejima.protocol.consensus.delivery import Delivery
-from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.consensus.fencing import BootState
 from dejima.protocol.consensus.watches import WatchQuorum
 from dejima.protocol.consensus.witness_messages import CommitRecord, PeerRevisions, Watch, WatchReply
 from dejima.protocol.consensus.witness_view import WitnessView
@@ -116,8 +116,8 @@ class Coordinator:
     _detector: FailureDetector
     _links: LinkMonitor
     _view: WitnessView
-    _fencing: Fencing
-    _consensus: Consensus
+    _fencing: BootState
+    _consensus: Proposer
     _locks: LockTable
     _order: TimestampOrder
     _hot_keys: HotKeys
@@ -136,15 +136,17 @@ class Coordinator:
         """Of those that wait in another peer's queue. It may lag a tick behind."""
         self._proposed: dict[int, CoordinatorState] = {}
         self.leads = Leads(self._clock, self._outbox, self._links, self._order)
-        self._private_count = 0
+        self.create_number: Callable[[], int] = self._fencing.create_identifier
+        self.private_count = 0
+        """The counter of private attempt numbers. Each worker begins it in a range of its own."""
         self._clock.add_timer(self._handle_tick)
 
     def create_attempt(
         self, transactions: list[Transaction], priority: int, policy: BatchPolicy, batch: Batch | None = None
     ) -> CoordinatorState:
         """Open a private attempt with one step for each of `transactions`, without evaluating it."""
-        self._private_count += 1
-        number = self._fencing.boot << BOOT_SHIFT | PRIVATE_BIT | self._private_count
+        self.private_count += 1
+        number = self._fencing.boot << BOOT_SHIFT | PRIVATE_BIT | self.private_count
         header = Header(
             self._roster.name,
             number,
@@ -190,7 +192,7 @@ class Coordinator:
 
     def publish_attempt(self, participation: ParticipantState) -> None:
         """Give the attempt its final number, so that the numbers that others see count no private write."""
-        header, number = participation.header, self._fencing.create_identifier()
+        header, number = participation.header, self.create_number()
         attempt = self.collecting[number] = self.collecting.pop(header.number)
         attempt.enter_phase(CoordinatorPhase.COLLECTING)
         self._attempts.renumber_attempt(participation, number)

@@ -3,25 +3,26 @@
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
+from typing import Protocol
 
 from dejima.engine.amendments.versions import AMENDMENT_PENDING
-from dejima.engine.interface import Accepted
+from dejima.engine.interface import Accepted, Step, Trial
 from dejima.engine.refusals import TRANSACTION_TOO_LARGE, build_row_limit_error
+from dejima.model.changes import LockSet
 from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.client_run import ClientRun
-from dejima.protocol.attempts.large_trials import LargeTrials
 from dejima.protocol.attempts.lock_waits import FollowPolicy, LockWaits
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase
 from dejima.protocol.attempts.propagation import Propagator
 from dejima.protocol.attempts.staging import Stager
 from dejima.protocol.attempts.steps import StepBuilder, Steps, list_invalid_tickets, may_become_large
 from dejima.protocol.attempts.table import AttemptTable
-from dejima.protocol.attempts.trials import AttemptTrials, TrialRun
+from dejima.protocol.attempts.trials import AttemptTrials, TrialRun, has_changes
 from dejima.protocol.attempts.writers import WriterCheck
 from dejima.protocol.clock import Clock
-from dejima.protocol.consensus.consensus import Consensus
-from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.consensus.consensus import Proposer
+from dejima.protocol.consensus.fencing import BootState
 from dejima.protocol.contention.ranges import ClaimedRanges
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
@@ -38,6 +39,13 @@ from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
 from dejima.rules.putbacks.form import RULE_REJECTED
 
 
+class LargeStepRunner(Protocol):
+    def run_step(
+        self, participation: ParticipantState, step: Step, expected_locks: LockSet
+    ) -> Evaluation[Trial]:
+        """See `LargeTrials`."""
+
+
 @dataclass(eq=False)
 class Executor:
     _roster: Roster
@@ -45,15 +53,15 @@ class Executor:
     _history: CommitHistory
     _runner: TrialRunner
     _detector: FailureDetector
-    _fencing: Fencing
-    _consensus: Consensus
+    _fencing: BootState
+    _consensus: Proposer
     _groups: Groups
     _ranges: ClaimedRanges
     _waits: LockWaits
     _attempts: AttemptTable
     _steps: StepBuilder
     _trials: AttemptTrials
-    _large_trials: LargeTrials
+    _large_trials: LargeStepRunner
     _stager: Stager
     _propagator: Propagator
 
@@ -92,7 +100,7 @@ class Executor:
             execution = _create_execution(run)
             if (origin := participation.origin) is not None:
                 participation.origin = None
-                if not _has_changes(run.results):
+                if not has_changes(run.results):
                     if participation.needs_prepare and not execution.refusals:
                         yield from self._prepare_session(participation, execution)
                     attempts.commit_locally(participation, execution)
@@ -180,14 +188,14 @@ class Executor:
             if (origin := participation.origin) is not None:
                 if not origin.accept_trial(participation, run.trial):
                     return None
-                if not _has_changes(run.results):
+                if not has_changes(run.results):
                     policy.may_follow = False  # A local commit does not wait for any decision.
                     if participation.predecessors:
                         self._attempts.fail_attempt(participation, Failure())
                         return None
                     if predecessors:
                         continue
-            if (wait := self._waits.lock_run(participation, run)) is None:
+            if (wait := (yield from self._waits.lock_run(participation, run))) is None:
                 return run
             seconds = self._clock.now - start_time
             if wait is not Wait.RESUME:
@@ -283,10 +291,6 @@ def _has_large_step(results: Results) -> bool:
         if result.refusal is not None and result.refusal.code == TRANSACTION_TOO_LARGE:
             return True
     return False
-
-
-def _has_changes(results: Results) -> bool:
-    return any([result.changes for result in results.values()])  # noqa: C419
 
 
 def _create_execution(run: TrialRun) -> Execution:

@@ -83,11 +83,12 @@ class LockWaits:
         finally:
             claimed.job_count -= 1
 
-    def lock_run(self, participation: ParticipantState, run: TrialRun) -> Wait | None:
+    def lock_run(self, participation: ParticipantState, run: TrialRun) -> Evaluation[Wait | None]:
         """Like `TrialRunner.lock_trial`. `wait_for_locks` takes the place of `Wait.RESUME`."""
         if self._ranges.queued and self._ranges.route_head_write(participation, run.trial.locks):
             return Wait.RESUME
-        wait, batch = self._trials.lock_run(participation, run), participation.header.batch
+        wait = yield from self._trials.lock_run(participation, run)
+        batch = participation.header.batch
         if wait is None:
             self._ranges.record_trial(participation)
         if wait is None and batch is not None and batch.is_contended:

@@ -1,4 +1,4 @@
-"""The participant role: consumes deltas, votes, and resolves attempts whose coordinator is silent."""
+"""The participant role: consumes deltas, votes, and reports the progress of slow attempts."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -9,12 +9,9 @@ from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.writers import WriterCheck
-from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
-from dejima.protocol.consensus.consensus import Consensus
-from dejima.protocol.consensus.delivery import Delivery
-from dejima.protocol.consensus.fencing import Fencing
-from dejima.protocol.consensus.witness_messages import CommitRecord
-from dejima.protocol.identifiers import BOOT_SHIFT, AttemptId
+from dejima.protocol.clock import Clock, get_size_allowance
+from dejima.protocol.consensus.fencing import BootState
+from dejima.protocol.identifiers import BOOT_SHIFT
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
@@ -27,10 +24,8 @@ from dejima.protocol.messages import (
     Header,
     Proceed,
     Progress,
-    Query,
     Recheck,
     RoundGrant,
-    Stalled,
     Vote,
     VoteType,
     Wound,
@@ -39,15 +34,18 @@ from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import create_unreachable_refusal, remove_detail
 from dejima.protocol.sequencer.locks import find_queue_head
 from dejima.protocol.sequencer.ordering import TimestampOrder
-from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
 
-_COORDINATOR_PROBE_TICKS = 3
+SLOW_ATTEMPT_TICKS = 3
 _NEIGHBOUR_PROBE_TICKS = 4
-_QUERY_INTERVAL_TICKS = 15
 _PROGRESS_INTERVAL_TICKS = 5
 _BACKLOG_COUNT = 256
 """With this many open attempts, slow ones are checked once per progress interval instead of each tick."""
+
+
+def is_check_due(clock: Clock, attempt_count: int) -> bool:
+    """Return whether this tick checks the slow ones among `attempt_count` open attempts."""
+    return attempt_count < _BACKLOG_COUNT or clock.tick % _PROGRESS_INTERVAL_TICKS == 0
 
 
 @dataclass(eq=False)
@@ -57,31 +55,25 @@ class Participant:
     _outbox: Outbox
     _detector: FailureDetector
     _links: LinkMonitor
-    _fencing: Fencing
-    _consensus: Consensus
+    _fencing: BootState
     _groups: Groups
     _order: TimestampOrder
-    _transactions: TransactionTable
     _attempts: AttemptTable
     _executor: Executor
-    _delivery: Delivery
 
     def __post_init__(self) -> None:
         self.refusal: Refusal | None = None
         """The answer to new attempts of a peer that is stopping, or that cannot apply commits."""
         self.add_transferred_steps: Callable[[ParticipantState, Batch], None]
         """See `Tickets.add_steps`."""
-        self._clock.add_timer(
-            self._handle_tick, lambda: self._attempts.participations or self._transactions.unacknowledged
-        )
+        self._clock.add_timer(self._handle_tick, lambda: self._attempts.participations)
 
     def join_attempt(self, header: Header, transactions: dict[int, Transaction]) -> ParticipantState:
         """The caller starts the evaluation."""
-        participation = ParticipantState(header, transactions, self._clock)
+        participation = self._attempts.create_attempt(header, transactions)
         if header.hints:
             participation.awaited_hints = tuple(hint for hint in header.hints if hint[0] == self._roster.name)
             participation.cascade.may_stay_packed = not participation.awaited_hints
-        self._attempts.add_attempt(participation)
         return participation
 
     def handle_delta(self, sender: str, delta: Delta) -> None:
@@ -163,7 +155,7 @@ class Participant:
 
     def handle_recheck(self, sender: str, message: Recheck) -> None:
         attempt_id = (sender, message.number)
-        if self._is_decided(attempt_id) or attempt_id in self._fencing.unresolved:
+        if self._attempts.is_decided(attempt_id) or attempt_id in self._fencing.unresolved:
             last_sequence = ((self._fencing.boot + 1) << BOOT_SHIFT) - 1
             self._outbox.send(sender, Vote(message.number, last_sequence, VoteType.ABORTED, {}))
         else:
@@ -171,17 +163,20 @@ class Participant:
             participation.is_rechecked = True
             self._attempts.pending_voters[participation] = None
 
-    def handle_stalled(self, sender: str, message: Stalled) -> None:
-        attempt_id = (sender, message.number)
-        if self._fencing.is_registered and not self._is_decided(attempt_id):
-            self._seal_attempt(self._attempts.participations[attempt_id])
-
     def send_vote(self, participation: ParticipantState, is_overdue: bool = False) -> None:
         """Tell the coordinator the state of `participation`, unless it is about to change anyway."""
         vote_type, execution = participation.get_vote_type(), participation.execution
         coordinator, number = participation.attempt_id
         if vote_type is VoteType.BLOCKED and not (is_overdue or participation.blockers):
             return  # It waits for a trial or for predecessors. That matters only to resolve a deadlock.
+        if vote_type is VoteType.YES and participation.revision is None:
+            links = self._links
+            may_lead = participation.header.round_trip_ms or links.slow_nodes or links.own_round_trip_ms
+            self._attempts.prepare_revision(
+                participation, self._compute_lead(participation) if may_lead else 0.0
+            )
+            if participation.phase is not Phase.PREPARED:
+                return  # A worker gets the revision, and then votes, once the sequencer has made it durable.
         checksums = {}
         for group, checksum in participation.cascade.checksums.items():
             checksums[self._roster.group_labels[group]] = checksum
@@ -209,11 +204,6 @@ class Participant:
 
     def _send_yes_vote(self, participation: ParticipantState, vote: Vote) -> None:
         header = participation.header
-        if participation.revision is None:
-            may_lead = header.round_trip_ms or self._links.slow_nodes or self._links.own_round_trip_ms
-            self._attempts.prepare_revision(
-                participation, self._compute_lead(participation) if may_lead else 0.0
-            )
         assert participation.revision is not None and participation.execution is not None
         record, outcomes, _ = participation.revision
         vote.revision, vote.proposal, vote.has_clients = record.revision, record.proposal, bool(outcomes)
@@ -245,37 +235,19 @@ class Participant:
         return delay_seconds + self._clock.typical_seconds if delay_seconds else self._links.get_own_delay()
 
     def _handle_tick(self) -> None:
-        clock = self._clock
-        if not self._fencing.is_registered:
+        clock, participations = self._clock, self._attempts.participations
+        if not (self._fencing.is_registered and is_check_due(clock, len(participations))):
             return
-        checks_attempts = (
-            len(self._attempts.participations) < _BACKLOG_COUNT or clock.tick % _PROGRESS_INTERVAL_TICKS == 0
-        )
-        for attempt_id, participation in list(self._attempts.participations.items()):
+        for participation in list(participations.values()):
             age_ticks = clock.tick - participation.start_tick - clock.slack_ticks
-            if participation.is_decided or (participation.origin and not participation.predecessors):
-                continue
-            if participation.phase is Phase.RECOVERED:
-                self._seal_attempt(participation)
-            elif age_ticks >= _COORDINATOR_PROBE_TICKS and checks_attempts:
+            is_slow = age_ticks >= SLOW_ATTEMPT_TICKS and participation.phase is not Phase.RECOVERED
+            if is_slow and participation.may_wait_for_others():
                 self._check_slow_attempt(participation, age_ticks)
-            if age_ticks > 0 and age_ticks % _QUERY_INTERVAL_TICKS == _QUERY_INTERVAL_TICKS - 1:
-                self._outbox.send(attempt_id[0], Query(attempt_id[1]))
-        for attempt_id in [attempt for attempt in self._consensus.instances if self._is_decided(attempt)]:
-            if (
-                attempt_id[0] in self._roster.listed_peers
-                or attempt_id not in self._transactions.unacknowledged
-            ):
-                del self._consensus.instances[attempt_id]
-        if clock.tick % _QUERY_INTERVAL_TICKS == 0:
-            for coordinator, number in self._transactions.unacknowledged:
-                self._outbox.send(coordinator, Query(number))
 
     def _check_slow_attempt(self, participation: ParticipantState, age_ticks: int) -> None:
         coordinator, number = participation.attempt_id
-        allowance = get_size_allowance(participation.cascade.get_row_count())
         idle_ticks = self._clock.tick - participation.progress_tick - self._clock.slack_ticks
-        if idle_ticks >= _COORDINATOR_PROBE_TICKS and participation.predecessors:
+        if idle_ticks >= SLOW_ATTEMPT_TICKS and participation.predecessors:
             self._resolve_deadlock(participation)
         if self._clock.tick % _PROGRESS_INTERVAL_TICKS == 0 and self._is_working(participation):
             self._outbox.send(coordinator, Progress(number, participation.is_queued))
@@ -283,15 +255,8 @@ class Participant:
         if is_awaited and participation.header.batch is None and not participation.is_blocking:
             participation.is_blocking = True
             self._outbox.send(coordinator, Blocking(number))
-        round_trip_ticks = int(participation.header.round_trip_ms / 1000 / TICK_SECONDS)
-        is_late = age_ticks >= 2 * round_trip_ticks
-        if coordinator != self._roster.name and (
-            (is_late and self._detector.is_suspected(coordinator, allowance + round_trip_ticks))
-            or self._blocks_commits(participation, allowance)
-        ):
-            self._seal_attempt(participation)
-        elif age_ticks >= _NEIGHBOUR_PROBE_TICKS and participation.phase is not Phase.FAILED:
-            self._check_receivers(participation, allowance)
+        if age_ticks >= _NEIGHBOUR_PROBE_TICKS and participation.phase is not Phase.FAILED:
+            self._check_receivers(participation, get_size_allowance(participation.cascade.get_row_count()))
 
     def _resolve_deadlock(self, participation: ParticipantState) -> None:
         """Apply wound-wait to pipelined attempts, which are exempt from it while they advance."""
@@ -302,18 +267,9 @@ class Participant:
             if is_younger_holder and not other.is_decided:
                 self._outbox.send(other.header.coordinator, Wound(other.header.number))
 
-    def _blocks_commits(self, participation: ParticipantState, allowance_ticks: int) -> bool:
-        """Return whether other commits have waited too long for a floor, however slow the coordinator is."""
-        clock = self._clock
-        waiting_ticks = clock.tick - self._order.blocking_ticks.get(participation.attempt_id, clock.tick)
-        return waiting_ticks >= self._detector.seal_ticks + clock.slack_ticks + allowance_ticks
-
     def _is_working(self, participation: ParticipantState) -> bool:
         """Return whether the next vote waits only for this peer's database, its log or an advancing queue."""
-        is_syncing = (
-            participation.vote_record_count > self._outbox.durable_count
-            and not participation.is_speculative()
-        )
+        is_syncing = self._attempts.is_syncing(participation) and not participation.is_speculative()
         if self.refusal is not None and self.refusal.code == "database_unavailable":
             return False  # The vote deadline must free the locks at the other members.
         awaits_apply = (
@@ -349,28 +305,3 @@ class Participant:
                     failed_steps += list(steps)
         if refusal is not None:
             self._attempts.fail_attempt(participation, Failure(refusal, tuple(failed_steps)))
-
-    def _seal_attempt(self, participation: ParticipantState) -> None:
-        attempt_id = participation.attempt_id
-        if not participation.revisions:
-            self._handle_sealed(attempt_id, None)
-        elif attempt_id not in self._consensus.instances:
-            self._outbox.counters["seals"] += 1
-            incarnations = participation.header.incarnations
-            self._consensus.decide_attempt(attempt_id, incarnations, None, self._handle_sealed)
-
-    def _handle_sealed(self, attempt_id: AttemptId, record: CommitRecord | None) -> None:
-        if self._is_decided(attempt_id):
-            return
-        participation, name = self._attempts.participations[attempt_id], self._roster.name
-        if attempt_id[0] == name:
-            self._delivery.handle_sealed(attempt_id, record)
-        elif record is not None:
-            self._attempts.commit_revision(participation, record.timestamp, record.revisions.get(name))
-        else:
-            self._attempts.discard_attempt(participation)
-            self.send_vote(participation)
-
-    def _is_decided(self, attempt_id: AttemptId) -> bool:
-        participation = self._attempts.participations.get(attempt_id)
-        return participation is None or participation.is_decided

@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection
 from enum import Enum, auto
 from typing import NamedTuple, Protocol
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from dejima.engine.interface import Operations, SkippedRows, StepResult, Trial
 from dejima.model.changes import LockKey
@@ -14,7 +14,7 @@ from dejima.protocol.attempts.client_run import ClientRun
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.interface import InvalidStateError, check_invariants
-from dejima.protocol.messages import Delta, Header, Hint, Proceed, VoteType
+from dejima.protocol.messages import Batch, Delta, Header, Hint, Proceed, VoteType
 from dejima.protocol.records import Prepared
 from dejima.protocol.sequencer.apply_queue import ApplyLatch, ViewChanges
 from dejima.protocol.sequencer.locks import LockOwner
@@ -149,6 +149,8 @@ class ParticipantState(LockOwner):
         "vote_count",
         "vote_record_count",
     )
+    is_remote = False
+    """Whether a worker evaluates the attempt and sends its votes, while this process holds its locks."""
 
     def __init__(
         self,
@@ -252,6 +254,14 @@ class ParticipantState(LockOwner):
         self._enter_phase(Phase.DISCARDED)
         self.is_decided, self.execution = True, None
 
+    def merge_batch(self, batch: Batch) -> None:
+        """Each delta of a batch of transferred writes describes only its own steps."""
+        if (known := self.header.batch) is not None and known is not batch:
+            merged = structs.replace(
+                known, probes=known.probes | batch.probes, tickets=known.tickets | batch.tickets
+            )
+            self.header = structs.replace(self.header, batch=merged)
+
     def get_vote_type(self) -> VoteType:
         if self.is_decided or self.phase is Phase.FAILED:
             return VoteType.ABORTED
@@ -276,6 +286,10 @@ class ParticipantState(LockOwner):
     def is_speculative(self) -> bool:
         """Return whether the vote depends on an attempt that is still undecided."""
         return self.phase is not Phase.FAILED and not all(other.is_decided for other in self.predecessors)
+
+    def may_wait_for_others(self) -> bool:
+        """Return whether the attempt is undecided, and is either published or follows other attempts."""
+        return not self.is_decided and (self.origin is None or bool(self.predecessors))
 
     def has_unexecuted_ticket(self, execution: Execution | None) -> bool:
         """Return whether `execution` lacks a write of this peer, whose step may have no input."""

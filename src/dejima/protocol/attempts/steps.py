@@ -1,6 +1,6 @@
 """Turns the deltas and the transactions of an attempt into the steps of a trial."""
 
-from collections.abc import Container
+from collections.abc import Container, Mapping
 from dataclasses import dataclass
 
 from dejima.engine.chunks.encoding import unpack_operations
@@ -12,7 +12,6 @@ from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Batch
-from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
 
 Steps = dict[int, Step | None]
@@ -60,7 +59,8 @@ def list_invalid_tickets(participation: ParticipantState, results: Results) -> t
 @dataclass(eq=False)
 class StepBuilder:
     _roster: Roster
-    _transactions: TransactionTable
+    _delegated_writes: Mapping[int, Transaction]
+    """See `TransactionTable.by_ticket`."""
 
     def __post_init__(self) -> None:
         message = "a delegated write does not match its prediction"
@@ -116,7 +116,7 @@ class StepBuilder:
         for index, (ticket, path) in batch.tickets.items():
             if self._roster.name not in path or index not in steps or index in participation.transactions:
                 continue
-            entry = self._transactions.by_ticket.get(ticket)
+            entry = self._delegated_writes.get(ticket)
             if entry is None or entry.forwarded_update is None or entry.attempt_id or entry.outcome:
                 unclaimed.add(index)
                 continue

@@ -1,6 +1,7 @@
 """Runs the steps of an attempt on top of its pipelined predecessors, and locks what they used."""
 
 from dataclasses import dataclass
+from typing import Protocol
 
 from dejima.engine.interface import Refused, Step, Trial, TrialRequest
 from dejima.model.changes import LockKey
@@ -26,6 +27,26 @@ class TrialRun:
     predecessors: pipeline.Predecessors
     is_stale: bool
     view_changes: ViewChanges | None
+    skipped_predecessors: pipeline.Predecessors = ()
+    """The trial has only skipped their rows, so their applies do not make it stale."""
+
+
+def has_changes(results: Results) -> bool:
+    return any([result.changes for result in results.values()])  # noqa: C419
+
+
+class RemoteSequencer(Protocol):
+    """What the trials of a worker ask of the process that applies commits."""
+
+    def validate_run(self, participation: ParticipantState, run: TrialRun) -> Evaluation[Wait | None]:
+        """Like `AttemptTrials.lock_run`, once the worker's own table has granted the locks."""
+
+    def pin_predecessors(
+        self, participation: ParticipantState, predecessors: pipeline.Predecessors
+    ) -> Evaluation[bool]:
+        """Return whether none of `predecessors` has been applied, or will be until `unpin_predecessors`."""
+
+    def unpin_predecessors(self, participation: ParticipantState) -> None: ...
 
 
 @dataclass(eq=False)
@@ -33,9 +54,12 @@ class AttemptTrials:
     _outbox: Outbox
     _locks: LockTable
     _runner: TrialRunner
-    _tracker: Tracker
+    _tracker: Tracker | None
+    """None in a worker, which runs only while the tracker is disabled."""
     _steps: StepBuilder
     _absences: AbsenceTracker
+    _sequencer: RemoteSequencer | None
+    """None in the main process."""
 
     def run_steps(
         self,
@@ -72,7 +96,7 @@ class AttemptTrials:
                     predecessors = pipeline.list_unapplied(predecessors)
                     continue
             elif predecessors:
-                trial = yield from _run_on_predecessors(request, predecessors)
+                trial = yield from self._run_on_predecessors(participation, request, predecessors)
             else:
                 trial = yield request
             if trial is None:
@@ -83,7 +107,8 @@ class AttemptTrials:
                 if any(other.execution is None or not other.held_locks for other in predecessors):
                     return None
                 continue
-            withdrawn = self._tracker.is_enabled and self._tracker.find_withdrawn_step(request.steps, trial)
+            tracker = self._tracker if self._tracker and self._tracker.is_enabled else None
+            withdrawn = tracker and tracker.find_withdrawn_step(request.steps, trial)
             if not withdrawn or withdrawn[0] == len(request.steps) - 1:
                 break
             index, withdrawn_steps[withdrawn[0]] = (
@@ -92,25 +117,28 @@ class AttemptTrials:
             request.steps = [*request.steps[:index], Step(replay=[]), *request.steps[index + 1 :]]
         for index, refused in withdrawn_steps.items():
             trial.steps[index] = refused
-        view_changes = (
-            self._tracker.extract_changes(request.steps, trial) if self._tracker.is_enabled else None
-        )
+        view_changes = tracker.extract_changes(request.steps, trial) if tracker else None
         if trial.skippable_keys or self._absences.has_table_readers:
             self._absences.record_trial(participation, request.steps, trial)
         results = self._steps.collect_results(participation, steps, trial)
         is_stale = self._runner.is_stale(participation, trial, skipped_locks)
         if skipped_locks:
-            predecessors = pipeline.list_unapplied(predecessors)
+            unapplied = pipeline.list_unapplied(predecessors)
+            return TrialRun(trial, results, unapplied, is_stale, view_changes, predecessors)
         return TrialRun(trial, results, predecessors, is_stale, view_changes)
 
-    def lock_run(self, participation: ParticipantState, run: TrialRun) -> Wait | None:
+    def lock_run(self, participation: ParticipantState, run: TrialRun) -> Evaluation[Wait | None]:
         """Like `TrialRunner.lock_trial`."""
-        sharers = (*run.predecessors, *participation.tickets.values())
-        wait = self._runner.lock_trial(participation, run.trial, run.is_stale, sharers)
-        if wait is None:
-            participation.claimed_keys = run.trial.claimed_keys
+        sharers, sequencer = (*run.predecessors, *participation.tickets.values()), self._sequencer
+        wait = self._runner.lock_trial(
+            participation, run.trial, run.is_stale, sharers, may_be_stale=sequencer is not None
+        )
         if run.predecessors and wait is not Wait.RESUME:
             pipeline.link_attempts(participation, run.predecessors)
+        if wait is None and sequencer is not None:
+            wait = yield from sequencer.validate_run(participation, run)
+        if wait is None:
+            participation.claimed_keys = run.trial.claimed_keys
         return wait
 
     def run_until_valid(self, participation: ParticipantState, steps: Steps) -> Evaluation[Results]:
@@ -118,9 +146,31 @@ class AttemptTrials:
             predecessors = pipeline.list_unapplied(participation.predecessors)
             if (run := (yield from self.run_steps(participation, steps, predecessors))) is None:
                 continue
-            if (wait := self.lock_run(participation, run)) is None:
+            if (wait := (yield from self.lock_run(participation, run))) is None:
                 return run.results
             yield wait
+
+    def _run_on_predecessors(
+        self, participation: ParticipantState, request: TrialRequest, predecessors: pipeline.Predecessors
+    ) -> Evaluation[Trial | None]:
+        if any(other.latch.is_closed for other in predecessors):
+            yield Wait.POLL
+            return None
+        request.base = pipeline.concatenate_operations(predecessors)
+        executions = {other: other.execution for other in predecessors}
+        sequencer = self._sequencer
+        if sequencer is not None and not (yield from sequencer.pin_predecessors(participation, predecessors)):
+            return None
+        for other in predecessors:
+            other.latch.trial_count += 1
+        try:
+            trial: Trial = yield request
+        finally:
+            for other in predecessors:
+                other.latch.trial_count -= 1
+            if sequencer is not None:
+                sequencer.unpin_predecessors(participation)
+        return trial if all(other.execution is execution for other, execution in executions.items()) else None
 
 
 def _is_blocked_claim(trial: Trial) -> bool:
@@ -137,22 +187,4 @@ def _run_beside_predecessors(
     request.skipped_base = pipeline.concatenate_operations(predecessors)
     executions = {other: other.execution for other in predecessors}
     trial: Trial = yield request
-    return trial if all(other.execution is execution for other, execution in executions.items()) else None
-
-
-def _run_on_predecessors(
-    request: TrialRequest, predecessors: pipeline.Predecessors
-) -> Evaluation[Trial | None]:
-    if any(other.latch.is_closed for other in predecessors):
-        yield Wait.POLL
-        return None
-    request.base = pipeline.concatenate_operations(predecessors)
-    executions = {other: other.execution for other in predecessors}
-    for other in predecessors:
-        other.latch.trial_count += 1
-    try:
-        trial: Trial = yield request
-    finally:
-        for other in predecessors:
-            other.latch.trial_count -= 1
     return trial if all(other.execution is execution for other, execution in executions.items()) else None

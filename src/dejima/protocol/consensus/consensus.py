@@ -5,9 +5,10 @@ ballots the second, so any number of proposers can share a ballot. The coordinat
 without phase 1. Participants that lose their coordinator all *seal* at ballot 1, and do not compete.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from random import Random
+from typing import Protocol
 
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.fencing import Fencing
@@ -50,6 +51,23 @@ class _Instance:
     def is_voided(self) -> bool:
         """Whether a majority refuses the commit record, so that only an abort can be chosen."""
         return 2 * len(self.voided_by) > len(self.witnesses)
+
+
+class Proposer(Protocol):
+    """What the evaluation and the coordination of attempts need of `Consensus`."""
+
+    is_stalled: bool
+
+    @property
+    def instances(self) -> Container[AttemptId]: ...
+
+    def decide_attempt(
+        self,
+        attempt_id: AttemptId,
+        incarnations: tuple[int, ...],
+        record: CommitRecord,
+        on_decided: DecisionCallback,
+    ) -> None: ...
 
 
 @dataclass(eq=False)

@@ -1,31 +1,24 @@
-"""A coordinator's decided attempts: delivers decisions, collects confirmations and trims the witnesses."""
+"""A coordinator's decided attempts: delivers decisions and collects confirmations."""
 
-import math
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
-from random import Random
 
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
-from dejima.protocol.consensus.fencing import Fencing
-from dejima.protocol.consensus.witness_messages import CommitRecord, Trim, Trimmed
-from dejima.protocol.consensus.witness_view import WitnessView
-from dejima.protocol.identifiers import BOOT_SHIFT, PRIVATE_BIT, AttemptId
-from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.consensus.witness_messages import CommitRecord
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Confirm, Decision, Finished
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.records import Released
-from dejima.protocol.recovery import RecoveredState
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.tracing import ReplyTrace
 
-_RETRY_TICKS = 15
-TRIM_INTERVAL_SECONDS = 5.0
+RETRY_TICKS = 15
 
 
 @dataclass(slots=True)
-class _Committed:
+class UnconfirmedCommit:
     record: CommitRecord
     remaining: dict[str, int]
     """Participants that have not confirmed."""
@@ -38,80 +31,31 @@ class _Committed:
     confirmations: ReplyTrace | None = None
 
 
-class Delivery:
+class Delivery(ABC):
     def __init__(
-        self,
-        roster: Roster,
-        clock: Clock,
-        outbox: Outbox,
-        random: Random,
-        detector: FailureDetector,
-        view: WitnessView,
-        fencing: Fencing,
-        order: TimestampOrder,
-        attempts: AttemptTable,
-        recovered: RecoveredState,
+        self, roster: Roster, clock: Clock, outbox: Outbox, order: TimestampOrder, attempts: AttemptTable
     ) -> None:
         self._roster = roster
         self._clock = clock
         self._outbox = outbox
-        self._random = random
-        self._detector = detector
-        self._view = view
-        self._fencing = fencing
         self._order = order
         self._attempts = attempts
-        self.unconfirmed = {
-            number: _Committed(record, dict(record.revisions), [roster.name], 0)
-            for number, record in recovered.unreleased.items()
-            if (roster.name, number) not in attempts.participations
-        }
-        self._confirmed: list[int] = []
-        self._positions = recovered.retained_positions
-        self._untrimmed_witnesses = set(view.home_witnesses if fencing.boot > 1 else ())
-        self._watermark = 0
-        self.trim_alarm = clock.create_alarm()
-        self._set_trim_alarm()
-        self._clock.add_timer(self._handle_tick, lambda: self.unconfirmed)
-
-    def handle_trim_alarm(self) -> None:
-        self.trim_alarm.time = math.inf
-        if self._fencing.is_registered:
-            self._trim_witnesses()
-        if self._untrimmed_witnesses:
-            self._set_trim_alarm()
-
-    def _set_trim_alarm(self) -> None:
-        if self.trim_alarm.time == math.inf:
-            self.trim_alarm.time = self._clock.now + TRIM_INTERVAL_SECONDS * self._random.uniform(0.5, 1.0)
-
-    def schedule_trim(self) -> None:
-        self._untrimmed_witnesses.update(self._view.home_witnesses)
-        self._watermark = 0
-        self._set_trim_alarm()
-
-    def handle_sealed(self, attempt_id: AttemptId, record: CommitRecord | None) -> None:
-        """Act on the decision of an attempt that an earlier boot of this peer coordinated."""
-        if record is None:
-            self._attempts.discard_attempt(self._attempts.participations[attempt_id])
-            self.schedule_trim()
-        else:
-            self.deliver_commit(attempt_id, record, [self._roster.name])
-
-    def adopt_decision(self, attempt_id: AttemptId, record: CommitRecord | None) -> None:
-        """Take over the delivery of an attempt that is missing from this peer's log."""
-        if record is not None:
-            self.unconfirmed[attempt_id[1]] = _Committed(record, record.revisions.copy(), [], 0)
+        self.unconfirmed: dict[int, UnconfirmedCommit] = {}
 
     def deliver_commit(self, attempt_id: AttemptId, record: CommitRecord, origins: list[str]) -> None:
         """Have every participant apply the attempt, and then tell `origins`."""
         name, number = attempt_id
-        retry_tick = self._clock.tick + _RETRY_TICKS + self._clock.slack_ticks
-        self.unconfirmed[number] = _Committed(record, record.revisions.copy(), origins, retry_tick)
         clock = self._order.read_clock()
         for peer, revision in record.revisions.items():
             if peer != name:
                 self._outbox.send(peer, Decision(number, record.timestamp, revision, clock))
+        self.track_commit(attempt_id, record, origins)
+
+    def track_commit(self, attempt_id: AttemptId, record: CommitRecord, origins: list[str]) -> None:
+        """Like `deliver_commit`, if the first `Decision` messages are sent elsewhere."""
+        name, number = attempt_id
+        retry_tick = self._clock.tick + RETRY_TICKS + self._clock.slack_ticks
+        self.unconfirmed[number] = UnconfirmedCommit(record, record.revisions.copy(), origins, retry_tick)
         participation = self._attempts.participations[attempt_id]
         participation.commit_record = record
         if participation.trace:
@@ -122,24 +66,10 @@ class Delivery:
         """Call `on_applied` once `peers` have confirmed the attempt that `deliver_commit` has just got."""
         self.unconfirmed[number].waiters.append((peers, on_applied))
 
-    def answer_query(self, sender: str, number: int) -> None:
-        """Tell a participant what became of an attempt, unless it is still undecided."""
-        if number >> BOOT_SHIFT > self._fencing.boot:
-            return  # This primary has been replaced, and its successor may commit the attempt.
-        committed = self.unconfirmed.get(number)
-        if committed is not None:
-            record = committed.record
-            revision = record.revisions.get(sender, 0)
-            self._outbox.send(sender, Decision(number, record.timestamp, revision, self._order.read_clock()))
-        elif self._fencing.is_registered and (self._roster.name, number) not in self._attempts.participations:
-            self._outbox.send(sender, Finished(number))
-
     def handle_confirm(self, sender: str, confirm: Confirm) -> None:
         committed = self.unconfirmed.get(confirm.number)
         if committed is None:
             return
-        if confirm.position > self._positions.get(sender, b""):
-            self._positions[sender] = confirm.position
         if committed.remaining.pop(sender, None) is not None and committed.confirmations:
             committed.confirmations.add_reply(sender)
         waiters, committed.waiters = committed.waiters, []
@@ -150,48 +80,22 @@ class Delivery:
                 committed.waiters.append((peers, on_applied))
         if not committed.remaining:
             del self.unconfirmed[confirm.number]
-            self._confirmed.append(confirm.number)
+            self._release_attempt(confirm.number)
             if committed.confirmations:
                 self._attempts.tracer.finish_replies("last_confirmation", committed.confirmations)
-            self._set_trim_alarm()
             for origin in committed.origins:
                 self._outbox.send(origin, Finished(confirm.number))
         elif committed.on_confirm is not None:
             committed.on_confirm(committed.remaining)
 
-    def handle_trimmed(self, sender: str, reply: Trimmed) -> None:
-        if reply.watermark == self._watermark:
-            self._untrimmed_witnesses.discard(sender)
+    @abstractmethod
+    def answer_query(self, sender: str, number: int) -> None:
+        """Tell a participant what became of an attempt, unless it is still undecided."""
 
-    def _handle_tick(self) -> None:
-        if not self._fencing.is_registered:
-            return
-        for number, committed in self.unconfirmed.items():
-            if self._clock.tick >= committed.retry_tick:
-                committed.retry_tick = self._clock.tick + _RETRY_TICKS
-                for peer in committed.remaining:
-                    if not self._detector.is_unreachable(peer):
-                        self.answer_query(peer, number)
+    @abstractmethod
+    def schedule_trim(self) -> None:
+        """The witnesses may hold ballots of an attempt that has ended."""
 
-    def create_positions_record(self) -> Released:
-        return Released([], self._positions.copy())
-
-    def list_unreleased(self) -> dict[int, CommitRecord]:
-        return {number: entry.record for number, entry in self.unconfirmed.items()}
-
-    def _trim_witnesses(self) -> None:
-        if self._confirmed:
-            self._outbox.log(Released(self._confirmed, self._positions.copy()))
-            self._confirmed = []
-            self.schedule_trim()
-        if not self._untrimmed_witnesses:
-            return
-        name = self._roster.name
-        undecided = [number for coordinator, number in self._attempts.participations if coordinator == name]
-        retained = frozenset(number for number in (*undecided, *self.unconfirmed) if not number & PRIVATE_BIT)
-        self._watermark = self._fencing.create_identifier()
-        trim = Trim(self._watermark, retained, self._positions.copy())
-        # A witness that has trimmed may lose its disk, and copy the records of one that has not.
-        self._untrimmed_witnesses.update(self._view.home_witnesses)
-        for witness in self._view.home_witnesses:
-            self._outbox.send(witness, trim)
+    @abstractmethod
+    def _release_attempt(self, number: int) -> None:
+        """Every participant has confirmed the attempt."""

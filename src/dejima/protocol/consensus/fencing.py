@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable
 from random import Random
+from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -30,6 +31,22 @@ from dejima.protocol.sequencer.positions import (
 
 _RETRY_TICKS = 5
 _MAX_GAP_COUNT = 64
+
+
+class BootState(Protocol):
+    """What the evaluation and the coordination of attempts need of `Fencing`."""
+
+    boot: int
+    is_registered: bool
+    unresolved: set[AttemptId]
+    enlisted_sets: set[str]
+
+    @property
+    def is_current(self) -> bool: ...
+
+    def create_identifier(self) -> int: ...
+
+    def enlist(self, witness_set: str, on_enlisted: Callable[[], None]) -> None: ...
 
 
 class Fencing:

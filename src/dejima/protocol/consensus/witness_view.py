@@ -1,5 +1,7 @@
 """What a peer knows about the incarnations of witnesses, and which of their replies it may count."""
 
+from collections.abc import Callable
+
 from dejima.protocol.consensus.witness_messages import IncarnationVector
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.liveness import FailureDetector
@@ -15,10 +17,12 @@ class WitnessView:
         self.locations = roster.alliance.witness_locations
         self.incarnations = {self.home_set: (0,) * len(self.home_witnesses)}
         """Of the home set, and of every other set that has answered this peer."""
-        self._stamps: dict[str, IncarnationVector] = {}
+        self.stamps: dict[str, IncarnationVector] = {}
+        """The latest of each witness."""
+        self.on_new_stamp: Callable[[str, IncarnationVector], None] = lambda witness, stamp: None
 
     def handle_stamp(self, witness: str, stamp: IncarnationVector) -> None:
-        if stamp == self._stamps.get(witness):
+        if stamp == self.stamps.get(witness):
             return
         set_name, index = self.locations[witness]
         known = self.incarnations.get(set_name) or (0,) * len(self._witness_sets[set_name])
@@ -26,7 +30,8 @@ class WitnessView:
             raise ProtocolViolationError(f"{witness} is configured with another witness set")
         self.incarnations[set_name] = tuple(map(max, known, stamp.incarnations))
         if stamp.incarnations[index] >= known[index]:
-            self._stamps[witness] = stamp
+            self.stamps[witness] = stamp
+            self.on_new_stamp(witness, stamp)
 
     def is_valid(self, witness: str, stamp: IncarnationVector, attempt_incarnations: tuple[int, ...]) -> bool:
         """Return whether a reply with `stamp` counts toward a quorum for an attempt.
@@ -46,7 +51,7 @@ class WitnessView:
             return True
         usable_count = 0
         for witness in self.home_witnesses:
-            stamp = self._stamps.get(witness)
+            stamp = self.stamps.get(witness)
             is_usable = (
                 stamp is None
                 or not stamp.is_recovering

@@ -8,8 +8,6 @@ it cannot abort while a batch may commit them (model/transfer.pml).
 from dataclasses import dataclass
 from functools import partial
 
-from msgspec import structs
-
 from dejima.engine.interface import Accepted
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.coordinator_state import CoordinatorState
@@ -32,12 +30,8 @@ class Tickets:
 
     def add_steps(self, participation: ParticipantState, batch: Batch) -> None:
         """Learn the steps of one delta of a batch from its `batch`, and bind this peer's writes to them."""
-        header, name = participation.header, self._roster.name
-        if (known := header.batch) is not None and known is not batch:
-            merged = structs.replace(
-                known, probes=known.probes | batch.probes, tickets=known.tickets | batch.tickets
-            )
-            participation.header = structs.replace(header, batch=merged)
+        name = self._roster.name
+        participation.merge_batch(batch)
         if participation.phase is Phase.FAILED:
             return
         spent_steps = [

@@ -4,8 +4,9 @@ A claim's rows are skipped once an attempt that took them has failed for an unav
 coordinator then repeats the write, up to the `Header.retry_limit` that the claiming peer has set.
 """
 
-from collections.abc import Collection, Container, Iterable, Sequence
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import Protocol
 
 from dejima.engine.absent_members import ABSENT_MEMBER_LOCK
 from dejima.engine.interface import SkippedRows, Step, Trial
@@ -18,7 +19,6 @@ from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.absent_member_table import AbsentMemberTable
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.plan import RETAINED_SUFFIX
 from dejima.protocol.membership.roster import Roster
@@ -46,6 +46,15 @@ class _Absence:
     groups: set[str] = field(default_factory=set)
 
 
+class AbsentRows(Protocol):
+    """See `AbsentMemberTable`."""
+
+    is_read_by_rules: bool
+    stored_reasons: Mapping[str, str]
+
+    def set_rows(self, reasons: Mapping[str, str]) -> None: ...
+
+
 @dataclass(eq=False)
 class AbsenceTracker:
     _roster: Roster
@@ -56,7 +65,7 @@ class AbsenceTracker:
     _links: LinkMonitor
     _groups: Groups
     _attempts: AttemptTable
-    _table: AbsentMemberTable
+    _table: AbsentRows
     _senders: Container[str]
     """The nodes that have sent a message to this boot."""
 

@@ -61,6 +61,8 @@ class Groups:
         self.deferred_deltas: deque[tuple[str, Delta]] = deque(maxlen=_MAX_DEFERRED_DELTA_COUNT)
         self.listeners: list[Callable[[], None]] = []
         """Called after the groups or the compiled shares may have changed."""
+        self.version = 0
+        """Counts the changes of `records` and `states`."""
         for record in records.values():
             self.set_record(record)
 
@@ -68,6 +70,7 @@ class Groups:
         """Put `record` into effect. The caller logs it."""
         name, members = record.group, record.definition.members
         self.records[name] = record
+        self.version += 1
         self.unstarted.discard(name)
         if record.stage is Stage.LEFT:
             self.states.pop(name, None)

@@ -15,8 +15,8 @@ from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.consensus import Consensus
-from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.consensus.logged_delivery import LoggedDelivery
 from dejima.protocol.interface import PeerStatus
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
@@ -71,7 +71,7 @@ class Reconfiguration:
         apply_queue: ApplyQueue,
         transactions: TransactionTable,
         attempts: AttemptTable,
-        delivery: Delivery,
+        delivery: LoggedDelivery,
         participant: Participant,
         coordinator: Coordinator,
         key_recovery: KeyRecovery,

@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from dejima.engine.interface import Commit, Operations
 from dejima.engine.keys.key_changes import KeyHistory
 from dejima.protocol.consensus.consensus import Consensus
-from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.consensus.logged_delivery import LoggedDelivery
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.base_rows import BaseRows
@@ -83,7 +83,7 @@ class Resynchronizer:
     _groups: Groups
     _order: TimestampOrder
     _apply_queue: ApplyQueue
-    _delivery: Delivery
+    _delivery: LoggedDelivery
     _tracker: Tracker
     _receivers: Receivers
     _key_recovery: KeyRecovery

@@ -166,6 +166,9 @@ class LockTable:
         """Return whether `owner` holds or awaits `PEER_LOCK`."""
         return owner in self._exclusive_owners
 
+    def has_exclusive_owner(self) -> bool:
+        return bool(self._exclusive_owners)
+
     def list_peer_lock_holders(self) -> list[LockOwner]:
         return [owner for owner in self._exclusive_owners if owner.held_locks]
 

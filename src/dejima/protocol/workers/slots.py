@@ -1,12 +1,13 @@
 """Divides attempts into slots, each with one worker. A slot is a hint: any process takes any message."""
 
+from collections.abc import Callable
 from typing import Any
 from zlib import crc32
 
 from dejima.engine.interface import Step
 from dejima.engine.jobs import LockEstimator
 from dejima.protocol import messages
-from dejima.protocol.messages import Delta, Header
+from dejima.protocol.messages import Batch, Delta, Header
 
 SLOT_COUNT = 12
 """Divisible by 1, 2, 3, 4 and 6 workers."""
@@ -22,13 +23,27 @@ COORDINATOR_MESSAGES = (
 )
 """The same for the attempt `(receiver, number)`."""
 
-_NUMBERED_TYPES = frozenset(
-    (*PARTICIPANT_MESSAGES, *COORDINATOR_MESSAGES, messages.Decision, messages.Confirm, messages.Finished)
-)
+_TO_PARTICIPANT = frozenset((*PARTICIPANT_MESSAGES, messages.Decision, messages.Finished))
+_TO_COORDINATOR = frozenset((*COORDINATOR_MESSAGES, messages.Confirm))
+_NUMBER_MODULUS = 32
+"""The last `SLOT_COUNT` remainders of an attempt's number name the slot of a worker that coordinates it."""
+
+
+def get_coordinator_slot(number: int) -> int | None:
+    slot = number % _NUMBER_MODULUS - (_NUMBER_MODULUS - SLOT_COUNT)
+    return slot if slot >= 0 else None
+
+
+def create_attempt_number(create_identifier: Callable[[], int], slot_mask: int) -> int:
+    """Return the next identifier for a coordinator with `slot_mask`, which is 0 for the main process."""
+    while True:
+        slot = get_coordinator_slot(number := create_identifier())
+        if (not slot_mask) if slot is None else slot_mask >> slot & 1:
+            return number
 
 
 def compute_number_slot(number: int) -> int:
-    """Attempt numbers alternate with revisions, so their remainders alone would be uneven."""
+    """Return the slot of an attempt at its other participants. Remainders alone would be uneven."""
     return (number * 0x9E3779B1 >> 20 & 0xFFF) % SLOT_COUNT
 
 
@@ -37,11 +52,15 @@ def compute_key_slot(key: object) -> int:
     return crc32(repr(key).encode()) % SLOT_COUNT
 
 
+def has_own_step(batch: Batch, name: str) -> bool:
+    return any([name in path for _, path in batch.tickets.values()])  # noqa: C419
+
+
 def has_own_write(header: Header, name: str) -> bool:
     """Return whether the attempt has the peer `name` as its coordinator, its host or an origin."""
     batch = header.batch
     return header.coordinator == name or (
-        batch is not None and (batch.host == name or any(name in path for _, path in batch.tickets.values()))
+        batch is not None and (batch.host == name or has_own_step(batch, name))
     )
 
 
@@ -52,7 +71,9 @@ def get_slot(sender: str, receiver: str, message: Any) -> int | None:
         if header.batch is not None and (header.batch.host or has_own_write(header, receiver)):
             return None
         return compute_number_slot(header.number)
-    return compute_number_slot(message.number) if type(message) in _NUMBERED_TYPES else None
+    if type(message) in _TO_COORDINATOR:
+        return get_coordinator_slot(message.number)
+    return compute_number_slot(message.number) if type(message) in _TO_PARTICIPANT else None
 
 
 def select_evaluation_slot(delta: Delta, estimator: LockEstimator) -> int:

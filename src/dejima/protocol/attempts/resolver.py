@@ -1,0 +1,113 @@
+"""Obtains the decisions that do not arrive: asks the coordinator, or seals the attempt at its witnesses."""
+
+from dataclasses import dataclass
+
+from dejima.protocol.attempts.participant import SLOW_ATTEMPT_TICKS, Participant, is_check_due
+from dejima.protocol.attempts.participant_state import ParticipantState, Phase
+from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
+from dejima.protocol.consensus.consensus import Consensus
+from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.consensus.logged_delivery import LoggedDelivery
+from dejima.protocol.consensus.witness_messages import CommitRecord
+from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import (
+    Query,
+    Stalled,
+)
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.sequencer.ordering import TimestampOrder
+from dejima.protocol.transactions.table import TransactionTable
+
+_QUERY_INTERVAL_TICKS = 15
+
+
+@dataclass(eq=False)
+class Resolver:
+    """Only the main process has one. It also resolves the attempts of workers."""
+
+    _roster: Roster
+    _clock: Clock
+    _outbox: Outbox
+    _detector: FailureDetector
+    _fencing: Fencing
+    _consensus: Consensus
+    _order: TimestampOrder
+    _transactions: TransactionTable
+    _attempts: AttemptTable
+    _delivery: LoggedDelivery
+
+    def __post_init__(self) -> None:
+        self.participant: Participant
+        """It is built later, so that its timer skips the attempts that this one has ended."""
+        self._clock.add_timer(self._handle_tick, lambda: self._transactions.unacknowledged)
+
+    def handle_stalled(self, sender: str, message: Stalled) -> None:
+        attempt_id = (sender, message.number)
+        if self._fencing.is_registered and not self._attempts.is_decided(attempt_id):
+            self._seal_attempt(self._attempts.participations[attempt_id])
+
+    def _handle_tick(self) -> None:
+        clock = self._clock
+        if not self._fencing.is_registered:
+            return
+        checks_attempts = is_check_due(clock, len(self._attempts.participations))
+        for attempt_id, participation in list(self._attempts.participations.items()):
+            age_ticks = clock.tick - participation.start_tick - clock.slack_ticks
+            if participation.phase is Phase.RECOVERED:
+                self._seal_attempt(participation)
+            elif age_ticks < SLOW_ATTEMPT_TICKS or not participation.may_wait_for_others():
+                continue
+            elif checks_attempts and self._is_abandoned(participation, age_ticks):
+                self._seal_attempt(participation)
+            if age_ticks > 0 and age_ticks % _QUERY_INTERVAL_TICKS == _QUERY_INTERVAL_TICKS - 1:
+                self._outbox.send(attempt_id[0], Query(attempt_id[1]))
+        for attempt_id in list(filter(self._attempts.is_decided, self._consensus.instances)):
+            if (
+                attempt_id[0] in self._roster.listed_peers
+                or attempt_id not in self._transactions.unacknowledged
+            ):
+                del self._consensus.instances[attempt_id]
+        if clock.tick % _QUERY_INTERVAL_TICKS == 0:
+            for coordinator, number in self._transactions.unacknowledged:
+                self._outbox.send(coordinator, Query(number))
+
+    def _is_abandoned(self, participation: ParticipantState, age_ticks: int) -> bool:
+        """Return whether the coordinator of a slow attempt is another peer that seems to have failed."""
+        coordinator = participation.header.coordinator
+        allowance = get_size_allowance(participation.cascade.get_row_count())
+        round_trip_ticks = int(participation.header.round_trip_ms / 1000 / TICK_SECONDS)
+        is_late = age_ticks >= 2 * round_trip_ticks
+        return coordinator != self._roster.name and (
+            (is_late and self._detector.is_suspected(coordinator, allowance + round_trip_ticks))
+            or self._blocks_commits(participation, allowance)
+        )
+
+    def _blocks_commits(self, participation: ParticipantState, allowance_ticks: int) -> bool:
+        """Return whether other commits have waited too long for a floor, however slow the coordinator is."""
+        clock = self._clock
+        waiting_ticks = clock.tick - self._order.blocking_ticks.get(participation.attempt_id, clock.tick)
+        return waiting_ticks >= self._detector.seal_ticks + clock.slack_ticks + allowance_ticks
+
+    def _seal_attempt(self, participation: ParticipantState) -> None:
+        attempt_id = participation.attempt_id
+        if not participation.revisions:
+            self._handle_sealed(attempt_id, None)
+        elif attempt_id not in self._consensus.instances:
+            self._outbox.counters["seals"] += 1
+            incarnations = participation.header.incarnations
+            self._consensus.decide_attempt(attempt_id, incarnations, None, self._handle_sealed)
+
+    def _handle_sealed(self, attempt_id: AttemptId, record: CommitRecord | None) -> None:
+        if self._attempts.is_decided(attempt_id):
+            return
+        participation, name = self._attempts.participations[attempt_id], self._roster.name
+        if attempt_id[0] == name:
+            self._delivery.handle_sealed(attempt_id, record)
+        elif record is not None:
+            self._attempts.commit_revision(participation, record.timestamp, record.revisions.get(name))
+        else:
+            self._attempts.discard_attempt(participation)
+            self.participant.send_vote(participation)

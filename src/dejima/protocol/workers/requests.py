@@ -1,0 +1,245 @@
+"""Serves the requests of workers with the main process's locks, history, log and consensus."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+from dejima.protocol.attempts.logged_table import LoggedAttemptTable
+from dejima.protocol.attempts.participant_state import Failure, Revision
+from dejima.protocol.clock import Clock
+from dejima.protocol.consensus.consensus import Consensus
+from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.consensus.logged_delivery import LoggedDelivery
+from dejima.protocol.consensus.witness_messages import CommitRecord
+from dejima.protocol.contention.hot_keys import HotKeys
+from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.links import LinkMonitor
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import Delta
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.records import Prepared
+from dejima.protocol.sequencer.history import CommitHistory
+from dejima.protocol.sequencer.locks import LockTable
+from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
+from dejima.protocol.workers import channel_messages as channel
+from dejima.protocol.workers.channel_messages import Validity
+from dejima.protocol.workers.remote_attempts import RemoteAttempt, WorkerLink
+from dejima.protocol.workers.routing import ASSIGNED_HANDOVER_COUNT, AttemptRouter
+from dejima.protocol.workers.slots import create_attempt_number
+
+_MOVED_HANDOVER_COUNT = ASSIGNED_HANDOVER_COUNT + 1
+"""An attempt moves at most once to the process of a lock's holder."""
+
+
+@dataclass(eq=False)
+class RequestServer:
+    _roster: Roster
+    _clock: Clock
+    _outbox: Outbox
+    _links: LinkMonitor
+    _fencing: Fencing
+    _consensus: Consensus
+    _locks: LockTable
+    _history: CommitHistory
+    _runner: TrialRunner
+    _hot_keys: HotKeys
+    _attempts: LoggedAttemptTable
+    _delivery: LoggedDelivery
+    _router: AttemptRouter
+
+    def __post_init__(self) -> None:
+        self._attempt_handlers: dict[type, Callable[[WorkerLink, RemoteAttempt, Any], None]] = {
+            channel.Lock: self._handle_lock,
+            channel.Prepare: self._handle_prepare,
+            channel.RaiseBound: lambda _, attempt, request: self._attempts.raise_bound(
+                attempt, request.timestamp
+            ),
+            channel.Propose: self._handle_proposal,
+            channel.Discard: self._handle_discard,
+            channel.Return: lambda _, attempt, request: self._recall_attempt(attempt),
+            channel.Pin: self._handle_pin,
+        }
+
+    def handle_request(self, link: WorkerLink, request: Any) -> None:
+        """A request that has crossed the notice of its attempt's decision or end gets no reply."""
+        if type(request) is channel.Open:
+            self._handle_open(link, request)
+        elif type(request) is channel.Unpin:
+            self._release_latches(link, request.handle)
+        elif (attempt := link.attempts.get(request.handle)) is not None and not attempt.is_decided:
+            self._attempt_handlers[type(request)](link, attempt, request)
+
+    def handle_large_delta(self, sender: str, delta: Delta) -> None:
+        """Evaluate the attempt of a delta that came in chunks in this process."""
+        attempt_id = (delta.header.coordinator, delta.header.number)
+        attempt = self._attempts.participations.get(attempt_id)
+        if type(attempt) is RemoteAttempt and attempt.link is not None and not attempt.is_decided:
+            self._recall_attempt(attempt)
+        self._router.retain_write(delta.header)
+        self._router.route_delta(sender, delta)
+
+    def close_link(self, link: WorkerLink, *, has_failed: bool) -> None:
+        """Take over the attempts of a worker, which may still run. `has_failed` may be due to one of them."""
+        link.is_open = False
+        for attempt in list(link.attempts.values()):
+            if has_failed:
+                self._router.retain_write(attempt.header)
+            self._adopt_attempt(attempt, None)
+        for handle in list(link.pinned_latches):
+            self._release_latches(link, handle)
+        links = self._router.confirming_links
+        self._router.confirming_links = {number: each for number, each in links.items() if each is not link}
+
+    # Ownership.
+
+    def _handle_open(self, link: WorkerLink, request: channel.Open) -> None:
+        header = request.header
+        attempt_id = (header.coordinator, header.number)
+        if attempt_id in self._attempts.participations:
+            link.notices.append(channel.Redirect(request.handle))
+        elif header.coordinator == self._roster.name or (
+            self._router.may_delegate(header) and attempt_id not in self._attempts.finished
+        ):
+            attempt = RemoteAttempt(header, self._clock, link, request.handle, request.handover_count)
+            self._attempts.add_attempt(attempt)
+            self._outbox.counters["worker_attempts"] += 1
+            if attempt.trace:
+                attempt.trace.enter_phase("trial")
+        else:
+            self._router.set_target(attempt_id, None, max(request.handover_count, ASSIGNED_HANDOVER_COUNT))
+            link.notices.append(channel.Redirect(request.handle))
+
+    def _move_attempt(self, attempt: RemoteAttempt, target: WorkerLink | None) -> None:
+        """Forget `attempt`, which has had no valid trial, so that its deltas begin it again at `target`."""
+        attempt.detach(channel.Redirect(attempt.handle))
+        attempt.trace = None
+        self._attempts.discard_attempt(attempt)
+        self._attempts.finished.remove(attempt.attempt_id)
+        self._router.set_target(attempt.attempt_id, target, _MOVED_HANDOVER_COUNT)
+        self._outbox.counters["moved_attempts"] += 1
+
+    def _recall_attempt(self, attempt: RemoteAttempt) -> None:
+        """Have the main process evaluate `attempt`, or else the next attempt of its write."""
+        self._router.retain_write(attempt.header)
+        if attempt.is_validated or attempt.header.coordinator == self._roster.name:
+            self._adopt_attempt(attempt, channel.Ended(attempt.handle))
+        else:
+            self._move_attempt(attempt, None)
+
+    def _adopt_attempt(self, attempt: RemoteAttempt, notice: channel.Notice | None) -> None:
+        """Its evaluation is lost, so only a revision for which the worker has already voted can commit."""
+        attempt.detach(notice)
+        if attempt.is_decided:
+            return
+        self._outbox.counters["adopted_attempts"] += 1
+        if attempt.header.coordinator != self._roster.name:
+            self._attempts.fail_attempt(attempt, Failure())
+            if attempt.awaited_locks is not None:
+                self._locks.cancel_wait(attempt)
+        elif attempt.attempt_id not in self._consensus.instances:
+            self._delivery.handle_sealed(attempt.attempt_id, None)  # Nobody has proposed it, or ever will.
+
+    def _handle_discard(self, link: WorkerLink, attempt: RemoteAttempt, request: channel.Discard) -> None:
+        attempt.detach(None)
+        if not request.is_abort:
+            attempt.trace = None
+        self._attempts.discard_attempt(attempt)
+        if attempt.header.coordinator == self._roster.name:
+            self._delivery.schedule_trim()
+
+    # Trials.
+
+    def _handle_lock(self, link: WorkerLink, attempt: RemoteAttempt, request: channel.Lock) -> None:
+        """The rules are those of `TrialRunner.lock_trial`. The worker has resolved its own conflicts."""
+        skipped_locks = filter(None, map(link.applied_locks.get, request.skipped_handles))
+        is_stale = self._history.is_stale(
+            request.locks, request.snapshot_position, attempt.held_locks, skipped_locks
+        )
+        verdict = channel.Verdict(attempt.handle, Validity.VALID)
+        if not self._locks.acquire(attempt, request.locks, link):
+            if request.may_move and self._move_to_blocker(link, attempt):
+                return
+            verdict.validity = Validity.BLOCKED
+            self._runner.start_evaluation(attempt, self._wait_for_locks(link, attempt), is_urgent=True)
+        elif is_stale:
+            verdict.validity = Validity.STALE
+        else:
+            self._accept_trial(attempt, request)
+            if request.needs_number:
+                verdict.number = self._publish_attempt(link, attempt)
+        link.notices.append(verdict)
+
+    def _move_to_blocker(self, link: WorkerLink, attempt: RemoteAttempt) -> bool:
+        """Return whether `attempt` has left for the one process in which it can follow all that block it."""
+        if attempt.held_locks or attempt.handover_count >= _MOVED_HANDOVER_COUNT:
+            return False
+        targets = {each.link if type(each) is RemoteAttempt else None for each in attempt.blockers} - {link}
+        if len(targets) != 1 or attempt.header.coordinator == self._roster.name:
+            return False
+        self._move_attempt(attempt, targets.pop())
+        return True
+
+    def _wait_for_locks(self, link: WorkerLink, attempt: RemoteAttempt) -> Evaluation[None]:
+        while attempt.blockers:
+            yield Wait.RESUME
+        link.notices.append(channel.Woken(attempt.handle))
+
+    def _accept_trial(self, attempt: RemoteAttempt, request: channel.Lock) -> None:
+        attempt.is_validated, batch = True, attempt.header.batch
+        if batch is not None and batch.is_contended:
+            self._hot_keys.record_conflict(request.locks, batch.host)
+        if attempt.trace:
+            attempt.trace.enter_phase("members")
+
+    def _publish_attempt(self, link: WorkerLink, attempt: RemoteAttempt) -> int:
+        """Return a number that leads the votes to the worker. From now on, each `Trim` retains it."""
+        number = create_attempt_number(self._fencing.create_identifier, link.slot_mask)
+        self._attempts.renumber_attempt(attempt, number)
+        return number
+
+    def _handle_pin(self, link: WorkerLink, attempt: RemoteAttempt, request: channel.Pin) -> None:
+        handles, attempts = request.predecessor_handles, link.attempts
+        closed_handles = [each for each in handles if each not in attempts or attempts[each].latch.is_closed]
+        if not closed_handles:
+            link.pinned_latches[attempt.handle] = latches = [attempts[each].latch for each in handles]
+            for latch in latches:
+                latch.trial_count += 1
+        link.notices.append(channel.Pinned(attempt.handle, closed_handles))
+
+    def _release_latches(self, link: WorkerLink, handle: int) -> None:
+        for latch in link.pinned_latches.pop(handle, ()):
+            latch.trial_count -= 1
+
+    # Revisions and decisions.
+
+    def _handle_prepare(self, link: WorkerLink, attempt: RemoteAttempt, request: channel.Prepare) -> None:
+        draft, is_own_delay = request.draft, not (attempt.revisions or request.has_waited)
+        if attempt.revisions:
+            draft.min_proposal = max(draft.min_proposal, self._attempts.get_min_proposal(attempt))
+        record = self._attempts.log_revision(attempt, draft)
+        attempt.revisions[record.revision] = Revision(record, {})
+        self._outbox.call_when_durable(self._release_vote, attempt, record, is_own_delay)
+
+    def _release_vote(self, attempt: RemoteAttempt, record: Prepared, is_own_delay: bool) -> None:
+        if is_own_delay:
+            self._links.record_own_vote(self._clock.now - attempt.start_time)
+        if attempt.link is not None and not self._fencing.fence_reason:
+            attempt.link.notices.append(channel.Durable(attempt.handle, record.revision, record.proposal))
+
+    def _handle_proposal(self, link: WorkerLink, attempt: RemoteAttempt, request: channel.Propose) -> None:
+        if attempt.trace:
+            attempt.trace.enter_phase("witnesses")
+        on_decided = partial(self._handle_decided, attempt)
+        self._consensus.decide_attempt(
+            attempt.attempt_id, attempt.header.incarnations, request.record, on_decided
+        )
+
+    def _handle_decided(
+        self, attempt: RemoteAttempt, attempt_id: AttemptId, record: CommitRecord | None
+    ) -> None:
+        if record is None or attempt.link is None:
+            self._delivery.handle_sealed(attempt_id, record)
+        else:
+            self._router.confirming_links[attempt_id[1]] = attempt.link
+            self._delivery.track_commit(attempt_id, record, [])

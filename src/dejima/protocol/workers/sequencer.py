@@ -1,0 +1,222 @@
+"""The main process's side of all its workers: starts and stops them, and exchanges their batches."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
+
+from dejima.protocol.attempts.coordinator import Coordinator
+from dejima.protocol.attempts.participant import Participant
+from dejima.protocol.clock import Clock
+from dejima.protocol.consensus.consensus import Consensus
+from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.consensus.witness_view import WitnessView
+from dejima.protocol.interface import MessageHandlers, ProtocolViolationError
+from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.membership.absent_member_table import AbsentMemberTable
+from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import Pong
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.sequencer.history import CommitHistory
+from dejima.protocol.sequencer.ordering import TimestampOrder
+from dejima.protocol.workers import channel_messages as channel
+from dejima.protocol.workers.remote_attempts import WorkerLink
+from dejima.protocol.workers.requests import RequestServer
+from dejima.protocol.workers.routing import AttemptRouter
+from dejima.protocol.workers.slots import SLOT_COUNT, create_attempt_number
+
+
+@dataclass(slots=True)
+class _Worker:
+    notices: list[channel.Notice] = field(default_factory=list)
+    link: WorkerLink | None = None
+    """Set between a `Start` and a `Stop`."""
+    is_draining: bool = False
+
+
+@dataclass(eq=False)
+class Sequencer:
+    """The driver calls its public methods, and then polls the peer."""
+
+    _roster: Roster
+    _clock: Clock
+    _outbox: Outbox
+    _detector: FailureDetector
+    _view: WitnessView
+    _fencing: Fencing
+    _consensus: Consensus
+    _groups: Groups
+    _history: CommitHistory
+    _order: TimestampOrder
+    _absent_members: AbsentMemberTable
+    _participant: Participant
+    _coordinator: Coordinator
+    _router: AttemptRouter
+    _server: RequestServer
+    _is_steady: Callable[[], bool]
+    """Returns whether the trials of the main process depend on nothing but what `Start` has."""
+
+    def __post_init__(self) -> None:
+        self.attached: dict[int, _Worker] = {}
+        """By worker index."""
+        self._generation = 0
+        self._configuration: tuple[object, ...] | None = None
+        """That of the started workers, or None while none may run."""
+        self._is_assigning = False
+        self._absent_reasons: Mapping[str, str] = {}
+        self._uninstalled_handlers: tuple[MessageHandlers, MessageHandlers] | None = None
+
+    def connect_peer(
+        self,
+        peer_handlers: MessageHandlers,
+        witness_handlers: MessageHandlers,
+        handle_message: Callable[[str, Any], None],
+    ) -> None:
+        """The first `attach_worker` changes the handlers, which `handle_message` must use."""
+        self._uninstalled_handlers, self._handle_message = (peer_handlers, witness_handlers), handle_message
+
+    @property
+    def slot_mask(self) -> int:
+        """One bit for each slot that has a worker."""
+        return (1 << SLOT_COUNT) - 1 if self._router.slot_owners else 0
+
+    def attach_worker(self, index: int) -> None:
+        """A new `AttemptWorker` can run trials under the rules that are in effect."""
+        if (handlers := self._uninstalled_handlers) is not None:
+            self._uninstalled_handlers = None
+            self._router.install_routes(*handlers)
+            self._coordinator.create_number = partial(
+                create_attempt_number, self._fencing.create_identifier, 0
+            )
+            for each in handlers:
+                each[Pong] = self._handle_pong
+            self._view.on_new_stamp = lambda *arguments: self.broadcast_notice(channel.Forwarded(*arguments))
+        self._history.reader_count += 1
+        self.attached[index] = worker = _Worker()
+        if self._configuration is not None:
+            self._start_worker(index, worker)
+            self._assign_slots()
+
+    def drain_worker(self, index: int) -> None:
+        """Give the worker no further attempt."""
+        self.attached[index].is_draining = True
+        self._assign_slots()
+
+    def is_idle(self, index: int) -> bool:
+        """Return whether detaching the worker would abort no attempt that the sequencer knows of."""
+        link = self.attached[index].link
+        return link is None or not (link.attempts or link in self._router.confirming_links.values())
+
+    def detach_worker(self, index: int) -> None:
+        """Take over the worker's attempts. It may still run, but the caller passes on none of its batches."""
+        self._history.reader_count -= 1
+        if (link := self.attached.pop(index).link) is not None:
+            self._server.close_link(link, has_failed=True)
+        self._assign_slots()
+
+    def handle_requests(self, index: int, batch: channel.RequestBatch, now: float) -> None:
+        self._clock.set_time(now)
+        self.update_workers()
+        link = self.attached[index].link
+        is_current = link is not None and link.generation == batch.generation
+        self._order.observe_clock(batch.clock)
+        if batch.counters:
+            self._outbox.counters.update(batch.counters)
+        for request in batch.requests:
+            if type(request) is channel.Forwarded:
+                self._handle_forwarded(request)
+            elif type(request) is channel.Probe:
+                for node in request.nodes:
+                    self._detector.probe_node(node)
+            elif link is not None and is_current and not self._fencing.fence_reason:
+                self._server.handle_request(link, request)
+
+    def broadcast_notice(self, notice: channel.Notice) -> None:
+        for worker in self.attached.values():
+            if worker.link is not None:
+                worker.notices.append(notice)
+
+    def take_batches(self) -> dict[int, channel.NoticeBatch]:
+        """Call this last in a poll."""
+        batches = {}
+        for index, worker in self.attached.items():
+            if worker.notices:
+                batches[index] = channel.NoticeBatch(
+                    self._history.position,
+                    self._order.read_clock(),
+                    self._clock.typical_seconds,
+                    worker.notices.copy(),
+                )
+                worker.notices.clear()
+        return batches
+
+    def update_workers(self) -> bool:
+        """Tell the workers what has changed. Return whether attempts may have been taken over."""
+        roster, is_stopping = self._roster, False
+        configuration = (roster.alliance, roster.listed_peers, roster.protocol_level, self._groups.version)
+        if self._configuration is not None and not (
+            self._is_steady() and configuration == self._configuration
+        ):
+            self._configuration, is_stopping = None, True
+            for worker in self.attached.values():
+                self._stop_worker(worker)
+            self._assign_slots()
+        if self._configuration is None and self._is_steady():
+            self._configuration = configuration
+            for index, worker in self.attached.items():
+                self._start_worker(index, worker)
+            self._assign_slots()
+        if self._is_assigning != (self._participant.refusal is None and not self._consensus.is_stalled):
+            self._is_assigning = not self._is_assigning
+            self._assign_slots()
+        if self._absent_reasons is not (reasons := self._absent_members.stored_reasons):
+            self._absent_reasons = reasons
+            self.broadcast_notice(channel.AbsentMembers(reasons))
+        return is_stopping
+
+    def _start_worker(self, index: int, worker: _Worker) -> None:
+        roster = self._roster
+        self._generation += 1
+        worker.link = WorkerLink(self._generation, worker.notices)
+        start = channel.Start(
+            self._generation,
+            index,
+            roster.name,
+            roster.alliance,
+            list(roster.listed_peers),
+            roster.protocol_level,
+            self._fencing.boot,
+            self._groups.records.copy(),
+        )
+        worker.notices += (start, channel.AbsentMembers(self._absent_members.stored_reasons))
+        worker.notices += (channel.Forwarded(*each) for each in self._view.stamps.items())
+        worker.notices += map(channel.Unreachable, self._detector.unreachable)
+
+    def _stop_worker(self, worker: _Worker) -> None:
+        if worker.link is not None:
+            self._server.close_link(worker.link, has_failed=False)
+            worker.link = None
+            worker.notices.append(channel.Stop())
+
+    def _assign_slots(self) -> None:
+        workers = [self.attached[index] for index in sorted(self.attached)]
+        owners = [each.link for each in workers if each.link and self._is_assigning and not each.is_draining]
+        self._router.slot_owners = [owners[slot % len(owners)] for slot in range(SLOT_COUNT) if owners]
+        for link in filter(None, (each.link for each in workers)):
+            slot_mask = sum((owner is link) << slot for slot, owner in enumerate(self._router.slot_owners))
+            if slot_mask != link.slot_mask:
+                link.slot_mask = slot_mask
+                link.notices.append(channel.Slots(slot_mask))
+
+    def _handle_forwarded(self, request: channel.Forwarded) -> None:
+        """The worker has the connection of the sender, so a violation cannot close it."""
+        try:
+            self._handle_message(request.sender, request.message)
+        except ProtocolViolationError:
+            self._outbox.counters["dropped_messages"] += 1
+
+    def _handle_pong(self, sender: str, pong: Pong) -> None:
+        """It may answer the ping of any process."""
+        self._detector.handle_pong(sender, pong)
+        self.broadcast_notice(channel.Forwarded(sender, pong))

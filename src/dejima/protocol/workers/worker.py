@@ -1,0 +1,91 @@
+"""The state machine that the driver of a worker process runs."""
+
+import math
+from random import Random
+from typing import Any
+
+from dejima.engine.jobs import LockEstimator
+from dejima.protocol.interface import Effects, ResultCallback
+from dejima.protocol.workers.channel_messages import (
+    SEQUENCER_INDEX,
+    Forwarded,
+    NoticeBatch,
+    Request,
+    RequestBatch,
+    Start,
+    Stop,
+)
+from dejima.protocol.workers.worker_host import WorkerHost
+
+
+class AttemptWorker:
+    """Its methods are those of `Node`. It emits no records and no replies, and its jobs are `RunTrials`."""
+
+    def __init__(self, estimator: LockEstimator, random: Random, now: float) -> None:
+        self._estimator = estimator
+        self._random = random
+        self._generation = 0
+        self._host: WorkerHost | None = None
+        """Set between a `Start` and a `Stop`."""
+        self._requests: list[Request] = []
+
+    @property
+    def slot_mask(self) -> int:
+        """One bit for each slot whose messages other nodes should send to this process."""
+        return self._host.slot_mask if self._host else 0
+
+    def handle_notices(self, batch: NoticeBatch, now: float) -> None:
+        if self._host is not None:
+            self._host.set_time(now)
+            self._host.observe_sequencer(batch)
+        for notice in batch.notices:
+            if type(notice) is Start:
+                self._generation = notice.generation
+                self._host = WorkerHost(
+                    notice, batch.position, self._estimator, self._random, now, self._requests
+                )
+                self._host.observe_sequencer(batch)
+            elif self._host is None:
+                continue
+            elif type(notice) is Stop:
+                self._host.forward_unvalidated()
+                # The running trials of the former host may still append to its list.
+                self._host, self._requests = (
+                    None,
+                    [each for each in self._requests if type(each) is Forwarded],
+                )
+            else:
+                self._host.handle_notice(notice)
+
+    def handle_message(self, sender: str, message: Any, now: float) -> None:
+        if self._host is None:
+            self._requests.append(Forwarded(sender, message))
+        else:
+            self._host.set_time(now)
+            self._host.handle_message(sender, message)
+
+    def handle_result(self, callback: ResultCallback, result: Any, now: float) -> None:
+        if self._host is not None:
+            self._host.set_time(now)
+        callback(result)
+
+    def poll(self, now: float) -> Effects:
+        host, effects = self._host, Effects()
+        if host is not None:
+            host.set_time(now)
+            effects = host.poll()
+        if self._requests:
+            requests, generation = self._requests.copy(), self._generation
+            self._requests.clear()
+            batch = (
+                host.create_batch(generation, requests) if host else RequestBatch(generation, 0, requests, {})
+            )
+            effects.channel_batches = {SEQUENCER_INDEX: batch}
+        return effects
+
+    def get_deadline(self) -> float:
+        return self._host.get_deadline() if self._host else math.inf
+
+    def validate_state(self) -> None:
+        if self._host is not None:
+            self._host.validate_state()
