@@ -5,6 +5,7 @@ from pathlib import Path
 
 from msgspec import Struct, structs
 
+from dejima.config.cores import count_usable_cores
 from dejima.config.model import MAX_TRIAL_WORKERS, Alliance, PeerConfig, Retention
 from dejima.config.tokens import READ_TOKEN_FILE_NAME, WRITE_TOKEN_FILE_NAME, read_tokens
 
@@ -85,6 +86,13 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
             if configured_count is None
             else configured_count
         )
+
+    @property
+    def max_trial_workers(self) -> int:
+        """By default, load may add workers on half of the cores that this process may use, shared or not."""
+        if self.peer.trial_workers is not None or not self.database_url.startswith("postgres"):
+            return self.trial_workers
+        return max(self.trial_workers, min(count_usable_cores() // 2, MAX_TRIAL_WORKERS))
 
     @property
     def min_log_copies(self) -> int:

@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from collections.abc import Callable
 from contextlib import closing
 from functools import partial
 from importlib import import_module
@@ -27,7 +26,6 @@ from dejima.protocol.recovery import RecoveredState
 from dejima.replication.monitors import watch_database_server, watch_server_replies
 from dejima.replication.primary import Primary
 from dejima.replication.transport import PrimaryTransport
-from dejima.runtime.jobs import JobRunner
 from dejima.runtime.transport import Transport
 from dejima.server.definition_recorder import DefinitionRecorder
 from dejima.server.node import start_driver
@@ -40,6 +38,7 @@ from dejima.server.service import RunningPeer
 from dejima.server.sweeps import run_sweeps
 from dejima.server.verification.monitor import CopyMonitor
 from dejima.server.verification.stop_stamps import StopStamp
+from dejima.server.workers.job_runner import WorkerJobRunner
 from dejima.server.workers.pool import WorkerPool
 from dejima.storage.replaced_rows import append_replaced_rows, get_replaced_rows_path
 
@@ -50,14 +49,6 @@ def import_peer_modules(launch: PeerLaunch) -> None:
     import_module(f"dejima.backends.{dialect}.database")
     if launch.sql_address:
         import_module("dejima.frontends.pgwire.server")
-
-
-def _select_job_runner(launch: PeerLaunch) -> Callable[..., JobRunner]:
-    if not launch.trial_workers:
-        return JobRunner
-    from dejima.server.trial_worker.runner import WorkerJobRunner
-
-    return partial(WorkerJobRunner, worker_count=launch.trial_workers)
 
 
 def get_current_launch(process: NodeProcess) -> PeerLaunch:
@@ -146,7 +137,6 @@ async def start_peer(
         Path(launch.private_key_file), process.credentials.get("private_key_file")
     )
     peer = Peer(files, managed_database, scans, recovery.state, secret, Random(), time.time())
-    peer.set_trial_concurrency(1 + launch.trial_workers)  # The server runs one job while workers compute.
     levels = process.identity.levels
     peer.set_protocol_level(levels.level)
     levels.listeners.add(lambda: peer.set_protocol_level(levels.level))
@@ -175,7 +165,7 @@ async def start_peer(
         install_files(files)
         peer.reconfiguration.reload_files(files)
     create_transport = Transport if transport is None else lambda *_: transport
-    create_job_runner = partial(_select_job_runner(launch), managed_database)
+    create_job_runner = partial(WorkerJobRunner, managed_database, peer.set_trial_concurrency)
     driver = await start_driver(process, peer, writer, create_job_runner, create_transport)
     scans.schedule_poll, scans.job_runner = driver.schedule_poll, driver.job_runner
 
@@ -203,7 +193,7 @@ async def start_peer(
         resources.callback(asyncio.create_task(driver.transport.announce_epoch(peer.is_ready)).cancel)
     await apis.start(launch)
     workers = None
-    if launch.http_workers:
+    if launch.http_workers or launch.max_trial_workers:
         workers = WorkerPool(client_launch, service, apis, driver, storage.local.lock_descriptor)
         resources.push_async_callback(workers.close)
         storage.open_listeners.append(workers.publish_state)

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from dejima.config.alliance import ALLIANCE_FILE_NAME, list_nodes, list_witnesses, load_alliance
+from dejima.config.cores import count_usable_cores
 from dejima.config.document import split_address, suggest_name
 from dejima.config.launch import MirrorLaunch, PeerLaunch, WitnessLaunch
 from dejima.config.model import Alliance
@@ -85,7 +86,7 @@ class Deployment:
             read_tokens=read_only_tokens,
             client_certificate_file=peer.client_certificate_file,
             client_private_key_file=client_key_file,
-            core_count=len(os.sched_getaffinity(0)),
+            core_count=count_usable_cores(),
             **fields,
         )
 

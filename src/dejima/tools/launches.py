@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from dejima.config.alliance import list_nodes
+from dejima.config.cores import count_usable_cores
 from dejima.config.launch import Launch, MirrorLaunch, PeerLaunch, WitnessLaunch
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.neighbourhood import select_nearby_groups
@@ -117,7 +118,7 @@ class LaunchFactory:
             for key, other in plan.nodes.items()
         )
         launch = PeerLaunch(
-            core_count=len(os.sched_getaffinity(0)) // node_count,
+            core_count=count_usable_cores() // node_count,
             peer=peer,
             database_url=database_url,
             mirror=peer.mirror or default_mirror,

@@ -1,16 +1,15 @@
-"""The entry point of a worker. Its arguments are a module, the peer's pid and those of its `run_worker`."""
+"""The entry point of a worker. Its arguments are the peer's pid and those of `run_worker`."""
 
 import ctypes
 import gc
 import os
 import signal
 import sys
-from importlib import import_module
 
 PR_SET_PDEATHSIG = 1
 
 if __name__ == "__main__":
-    peer_pid, *descriptors = map(int, sys.argv[2:])
+    peer_pid, *arguments = map(int, sys.argv[1:])
     # A terminal or a service manager signals every process of the peer, which then drains its workers.
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.SIG_IGN)
@@ -20,8 +19,8 @@ if __name__ == "__main__":
     import uvloop
 
     from dejima.runtime.memory import retain_free_memory
+    from dejima.server.workers.worker_side import run_worker
 
-    run_worker = import_module(sys.argv[1]).run_worker
     gc.freeze()
     retain_free_memory()
-    uvloop.run(run_worker(*descriptors))
+    uvloop.run(run_worker(*arguments))

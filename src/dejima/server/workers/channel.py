@@ -11,19 +11,16 @@ from dejima.runtime.framing import FrameDecoder, encode_frame
 FULL_FRAME_BYTES = 1 << 20
 """A batch continues after each frame of this size, so its own size has no limit."""
 
-_encode_msgpack = msgpack.Encoder().encode
+_encode_batch = msgpack.Encoder().encode
 
 
 class Channel(asyncio.Protocol):
     """Sends the messages of one event-loop pass as one batch. Any error closes the channel."""
 
-    def __init__(
-        self, decode_batch: Callable[[bytes], Any], encode_batch: Callable[[Any], bytes] = _encode_msgpack
-    ) -> None:
+    def __init__(self, decode_batch: Callable[[bytes], Any]) -> None:
         self.closed = asyncio.Event()
         self._loop = asyncio.get_running_loop()
         self._decode_batch = decode_batch
-        self._encode_batch = encode_batch
         self._frames = FrameDecoder()
         self._incoming: list[bytes] = []
         self._outgoing: list[object] = []
@@ -43,7 +40,7 @@ class Channel(asyncio.Protocol):
         if self._transport.is_closing():
             return
         try:
-            batch = self._encode_batch(messages)
+            batch = _encode_batch(messages)
             for offset in range(0, len(batch) + 1, FULL_FRAME_BYTES):
                 self._transport.write(encode_frame(batch[offset : offset + FULL_FRAME_BYTES]))
         except Exception:

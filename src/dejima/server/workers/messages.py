@@ -1,11 +1,14 @@
-"""What a peer and its client workers send each other. The sender of a request chooses its `request_id`.
+"""What a peer and its workers send each other. The sender of a request chooses its `request_id`.
 
-Whatever a SQL session derives from its client's values is pickled, because msgpack cannot hold every value.
+Whatever a SQL session or a trial derives from a client's values is pickled, because msgpack cannot hold
+every value.
 """
 
 from msgspec import Struct
 
 from dejima.config.launch import PeerLaunch
+from dejima.engine.claims.stripes import StripeOwner
+from dejima.engine.interface import Operations
 from dejima.frontends.http.exchange import Request
 from dejima.frontends.queries import QueryCounts
 from dejima.model.transactions import Outcome, TransactionRequest
@@ -60,11 +63,11 @@ class Close(_Message, tag=7):
     request_id: int
 
 
-class Credentials(_Message, tag=8):
+class Configuration(_Message, tag=8):
     """Urgent. The first message to a worker, repeated at each reload."""
 
     launch: PeerLaunch
-    worker_index: int
+    has_adapter: bool
     http_socket_count: int
     """The worker's other listening sockets are those of the SQL port."""
 
@@ -84,17 +87,62 @@ class Drain(_Message, tag=10):
     """Stop accepting connections, finish the running requests and exit."""
 
 
-class Statistics(_Message, tag=11):
-    """Sent periodically from the end of the worker's start, so it is a heartbeat too."""
+class Heartbeat(_Message, tag=11):
+    """Sent periodically from the end of the worker's start."""
 
-    query_counts: QueryCounts
+    utilization: float
+    """Of its main thread, since the previous heartbeat."""
+    query_counts: QueryCounts | None
 
 
 class AdapterChange(_Message, tag=12):
     """Urgent. The peer has closed its PostgreSQL adapter."""
 
+    version: int
     pickled_attachment: bytes | None
-    """That of the next adapter, once sessions may use it."""
+    """That of the next adapter, once workers may use it."""
+
+
+class AdapterAttached(_Message, tag=28):
+    """The worker has compiled the rules of that `AdapterChange`."""
+
+    version: int
+
+
+class BackendPids(_Message, tag=29):
+    """Of the worker's trial connections."""
+
+    pids: list[int]
+
+
+class ObservedNames(_Message, tag=30):
+    """What one process has learned from client SQL. It precedes the messages that depend on it."""
+
+    sequence_names: set[str]
+    claim_key_names: set[str]
+
+
+class SequenceValues(_Message, tag=31):
+    """The argument of `SequenceTracker.record_values`. It precedes the results that use the values."""
+
+    operations: Operations
+
+
+class StartJob(_Message, tag=32):
+    job_id: int
+    pickled_job: bytes
+    """A `TrialJob`, the set that its requests have in place of the lock table, and the commits since the
+    previous job, for `RowCache.add_committed_operations`."""
+    received_count: int
+    """The number of results whose locks that set reflects."""
+    pending_sequence_values: dict[str, int]
+    """The peer's `SequenceTracker.pending_values`."""
+    stripe_owner: StripeOwner
+
+
+class JobResult(_Message, tag=33):
+    job_id: int
+    pickled_result: bytes
 
 
 class SessionBegin(_Message, tag=13):
@@ -131,8 +179,6 @@ class SessionCommit(_Message, tag=17):
     session_id: int
     pickled_captured: bytes
     idempotency_key: str | None
-    sequence_names: list[str]
-    """Additions to `SequenceTracker.logged_names`."""
 
 
 class SessionClose(_Message, tag=18):
@@ -199,10 +245,10 @@ Question = OutcomeQuery | EpochQuery | Cancellation
 SessionRequest = (
     SessionBegin | LockRequest | LockCancellation | SessionCommit | SessionClose | Migration | OutcomeQuery
 )
-SessionMessage = AdapterChange | LockReply | SessionAbort | SessionHostCall
-MessageToPeer = (
-    Write | RelayedRequest | StreamResume | Close | Statistics | Question | SessionRequest | SessionHostResult
-)
-_HttpMessage = Response | StreamStart | StreamData | Close
-_ControlMessage = Credentials | PeerState | Cancellation | UrgentMessageEnd | Drain
-MessageToWorker = WriteOutcome | Answer | _ControlMessage | _HttpMessage | SessionMessage
+SessionMessage = LockReply | SessionAbort | SessionHostCall
+PortRequest = Write | RelayedRequest | StreamResume | Close | Question | SessionRequest | SessionHostResult
+PortMessage = SessionMessage | Response | StreamStart | StreamData | Close | PeerState | Cancellation | Drain
+AdapterReport = JobResult | SequenceValues | ObservedNames
+MessageToPeer = PortRequest | AdapterReport | AdapterAttached | BackendPids | Heartbeat
+_AdapterMessage = AdapterChange | ObservedNames | StartJob
+MessageToWorker = WriteOutcome | Answer | Configuration | UrgentMessageEnd | PortMessage | _AdapterMessage

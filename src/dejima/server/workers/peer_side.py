@@ -1,222 +1,133 @@
-"""Executes the requests of one client worker in the peer process."""
+"""The peer's end of the channel to one worker."""
 
-import asyncio
+import logging
+import os
 import pickle
 import select
 import socket
-from collections.abc import Callable
-from functools import partial
-from itertools import count
-from time import monotonic
-from typing import Any
+from typing import TYPE_CHECKING
 
 from msgspec import msgpack
 
-from dejima.frontends.http.exchange import Responder, ResponseStream
-from dejima.frontends.server import ClientApis
-from dejima.model.transactions import Outcome
-from dejima.server.service import RunningPeer
 from dejima.server.workers import messages
+from dejima.server.workers.adapter_link import LinkToWorker
 from dejima.server.workers.channel import Channel
-from dejima.server.workers.messages import (
-    Close,
-    LockReply,
-    LockRequest,
-    MessageToPeer,
-    MessageToWorker,
-    Response,
-    StreamData,
-    StreamStart,
-    Write,
-    WriteOutcome,
-)
+from dejima.server.workers.messages import MessageToPeer, MessageToWorker
 from dejima.server.workers.shared_memory import SharedCounters
 
-STREAM_WINDOW_BYTES = 64 << 10
-WATCHDOG_INTERVAL_SECONDS = 1.0
-MAX_SILENT_INTERVAL_COUNT = 4
-"""A worker that is silent for longer while the peer's adapter waits for it is replaced."""
+if TYPE_CHECKING:
+    from dejima.backends.postgresql.database import PostgresqlDatabase
+    from dejima.server.workers.job_runner import WorkerJobRunner
+    from dejima.server.workers.port_requests import PortRequests
+
+WATCHDOG_INTERVAL_SECONDS = 0.5
+"""Checks are counted instead of seconds, so that a pause of both processes does not end the worker."""
+MAX_SILENT_TRIAL_CHECK_COUNT = 5
+MAX_SILENT_PORT_CHECK_COUNT = 9
 
 _decoder = msgpack.Decoder(list[MessageToPeer])
 
+logger = logging.getLogger(__name__)
+
 
 class ChannelToWorker(Channel):
-    def __init__(
-        self,
-        service: RunningPeer,
-        apis: ClientApis,
-        channel_socket: socket.socket,
-        counters: SharedCounters,
-        worker_index: int,
-    ) -> None:
+    """Closes itself if the worker stalls."""
+
+    def __init__(self, index: int, pid: int, channel_socket: socket.socket, counters: SharedCounters) -> None:
         super().__init__(_decoder.decode)
-        self.worker_index = worker_index
-        self.started = asyncio.Event()
-        self.streaming: dict[int, Responder] = {}
-        self._service = service
-        self._context = apis.context
-        self._router = apis.router
+        self.index = index
+        self._pid = pid
+        self.is_started = self.has_stalled = False
+        self.utilization = 0.0
+        self.ports: PortRequests | None = None
+        """Set if the worker serves the client ports."""
+        self.job_runner: WorkerJobRunner | None = None
+        """Set if the worker runs trials."""
+        self.link: LinkToWorker | None = None
+        """Set while the worker is attached to the peer's current adapter."""
+        self._adapter: PostgresqlDatabase | None = None
+        self._adapter_version = 0
         self._counters = counters
-        counters.urgent_message_counts[worker_index] = counters.sql_connection_counts[worker_index] = 0
-        counters.http_connection_counts[worker_index] = 0
-        self._session_ids: dict[int, int] = {}
-        """The peer's identifier of each open session, by that of the worker."""
-        self._call_ids = count()
-        self._call_replies: dict[int, Callable[[Any], None]] = {}
-        self._tasks: set[asyncio.Task[None]] = set()
-        self._silent_interval_count = 0
+        counters.urgent_message_counts[index] = 0
+        counters.sql_connection_counts[index] = counters.http_connection_counts[index] = 0
+        self._silent_check_count = 0
         self._hangup = select.poll()
         self._hangup.register(channel_socket, select.POLLRDHUP)
-        self._check_heartbeat()
+        self._loop.call_later(WATCHDOG_INTERVAL_SECONDS, self._check_heartbeat)
 
     def send_urgent_message(self, message: MessageToWorker) -> None:
         """From now until it has handled `message`, the worker starts no statement and answers no query."""
-        self._counters.urgent_message_counts[self.worker_index] += not self.closed.is_set()
+        self._counters.urgent_message_counts[self.index] += not self.closed.is_set()
         self.send_message(message)
         self.send_message(messages.UrgentMessageEnd())
 
-    def call_session_host(
-        self, method_name: str, pickled_arguments: bytes, reply: Callable[[Any], None]
-    ) -> None:
-        """Reply with the method's result, or with None if the worker exits first."""
-        self._call_replies[call_id := next(self._call_ids)] = reply
-        self.send_message(messages.SessionHostCall(call_id, method_name, pickled_arguments))
+    def change_adapter(self, adapter: "PostgresqlDatabase | None") -> None:
+        self._end_link()
+        self._adapter, self._adapter_version = adapter, self._adapter_version + 1
+        attachment = None if adapter is None else pickle.dumps(adapter.create_attachment())
+        self.send_urgent_message(messages.AdapterChange(self._adapter_version, attachment))
+
+    @property
+    def takes_jobs(self) -> bool:
+        return self.job_runner is not None and self.link in self.job_runner.links
+
+    def drain_work(self) -> bool:
+        """Give the worker no more work, and return whether it has finished what it had."""
+        if self.job_runner is not None and self.link is not None and self.takes_jobs:
+            self.job_runner.remove_link(self.link)
+        return self.link is None or not self.link.running_jobs
 
     def handle_messages(self, batch: list[MessageToPeer]) -> None:
-        if self._hangup.poll(0):
+        self._silent_check_count, ports = 0, self.ports
+        if ports is not None and self._hangup.poll(0):
             # The clients of a dead worker retry. If a retry has been refused, the first copy must not run.
             return
-        self._silent_interval_count = 0
-        submit, now = self._service.submit, monotonic()
         for message in batch:
-            if type(message) is Write:
-                submit(message.request, partial(self._send_outcome, message.request_id, now))
-            elif type(message) is LockRequest:
-                self._acquire_locks(message)
-            elif isinstance(message, messages.SessionRequest):
-                self._handle_session_request(message, now)
+            if ports is not None and isinstance(message, messages.PortRequest):
+                ports.handle_request(message)
+            elif isinstance(message, messages.AdapterReport):
+                if self.link is not None:
+                    self.link.handle_message(message)
             else:
                 self._handle_message(message)
         self.flush_messages()  # Grants must not wait for the poll.
 
     def connection_lost(self, error: Exception | None) -> None:
         super().connection_lost(error)
-        for request_id in list(self.streaming):
-            self._handle_message(Close(request_id))
-        for session_id in self._session_ids.values():
-            self._service.close_session(session_id)
-        for reply in self._call_replies.values():
-            reply(None)
-        if self.started.is_set():
-            self._context.query_counts[self].queued_count = 0
-
-    def _check_heartbeat(self) -> None:
-        self._silent_interval_count = self._silent_interval_count + 1 if self._call_replies else 0
-        if self._silent_interval_count > MAX_SILENT_INTERVAL_COUNT:
-            self._transport.abort()
-        elif not self.closed.is_set():
-            self._loop.call_later(WATCHDOG_INTERVAL_SECONDS, self._check_heartbeat)
-
-    def _send_outcome(self, request_id: int, start_time: float, outcome: Outcome) -> None:
-        self.send_message(WriteOutcome(request_id, outcome))
-        self._context.monitor.record_outcome(outcome, start_time)
-
-    def _send_answer(self, request_id: int, value: Outcome | bool | None) -> None:
-        self.send_message(messages.Answer(request_id, value))
-
-    def _acquire_locks(self, request: LockRequest) -> None:
-        if self._service.acquire_statement_locks(
-            self._session_ids[request.session_id],
-            pickle.loads(request.pickled_locks),
-            request.snapshot_position,
-            partial(self._send_lock_reply, request.session_id),
-            request.timeout_seconds,
-        ):
-            self.send_message(LockReply(request.session_id, None))
-
-    def _send_lock_reply(self, session_id: int, outcome: Outcome) -> None:
-        send = self.send_message if outcome.error is None else self.send_urgent_message
-        send(LockReply(session_id, outcome))
-
-    def _send_abort(self, session_id: int, outcome: Outcome) -> None:
-        self.send_urgent_message(messages.SessionAbort(session_id, outcome))
-
-    async def _answer_outcome_query(self, query: messages.OutcomeQuery) -> None:
-        self._send_answer(query.request_id, await self._service.get_outcome(query.idempotency_key))
-
-    def _handle_session_request(self, message: messages.SessionRequest, now: float) -> None:
-        service = self._service
-        match message:
-            case messages.SessionBegin(session_id, age_seconds):
-                on_abort = partial(self._send_abort, session_id)
-                self._session_ids[session_id] = service.begin_session(on_abort, age_seconds)
-            case messages.SessionCommit(request_id, session_id, captured, key, sequence_names):
-                if sequence_names:
-                    service.get_postgresql_adapter().store.sequences.logged_names.update(sequence_names)
-                reply = partial(self._send_outcome, request_id, now)
-                service.commit_session(self._session_ids.pop(session_id), pickle.loads(captured), key, reply)
-            case messages.LockCancellation(session_id):
-                service.cancel_session_request(self._session_ids[session_id])
-            case messages.SessionClose(session_id):
-                service.close_session(self._session_ids.pop(session_id))
-            case messages.Migration(request_id, arguments):
-                script, read_locks, position = pickle.loads(arguments)
-                reply = partial(self._send_outcome, request_id, now)
-                service.run_migration(script, reply, read_locks, position)
-            case messages.OutcomeQuery():
-                self._tasks.add(task := asyncio.create_task(self._answer_outcome_query(message)))
-                task.add_done_callback(self._tasks.discard)
+        self._end_link()
+        if self.ports is not None:
+            self.ports.close()
 
     def _handle_message(self, message: MessageToPeer) -> None:
         match message:
-            case messages.RelayedRequest(request_id, request):
-                request.access = min(request.access, self._context.tokens.get_access(request.token))
-                self._router.handle_request(_RelayedResponder(self, request_id), request)
-            case messages.EpochQuery(request_id):
-                assert self._context.queries.confirm_epoch is not None
-                self._context.queries.confirm_epoch(partial(self._send_answer, request_id))
-            case messages.SessionHostResult(request_id, result):
-                self._call_replies.pop(request_id)(pickle.loads(result))
-            case messages.Cancellation(request_id, cancel_key):
-                self._context.cancel_statement(cancel_key)
-                self._send_answer(request_id, None)
-            case messages.StreamResume(request_id):
-                if (responder := self.streaming.get(request_id)) and responder.stream:
-                    responder.is_writable = True
-                    responder.stream.resume()
-            case Close(request_id):
-                if (responder := self.streaming.pop(request_id, None)) and responder.stream:
-                    responder.stream.close()
-            case messages.Statistics(query_counts):
-                self.started.set()
-                self._context.query_counts[self] = query_counts
+            case messages.Heartbeat(utilization, query_counts):
+                self.is_started, self.utilization = True, utilization
+                if self.ports is not None and query_counts is not None:
+                    self.ports.record_query_counts(query_counts)
+            case messages.BackendPids(pids) if self.link is not None:
+                self.link.adapter.attached_backend_pids[self.index] = pids
+            case messages.AdapterAttached(self._adapter_version) if self._adapter is not None:
+                self.link = LinkToWorker(self, self._adapter)
+                if self.job_runner is not None and self._adapter.can_attach_trials():
+                    self.job_runner.add_link(self.link)
+                    logger.info("trial_worker_ready", extra={"pid": self._pid})
 
+    def _end_link(self) -> None:
+        self.drain_work()
+        link, self.link = self.link, None
+        if link is not None and self.job_runner is not None:
+            self._loop.call_soon(self.job_runner.resubmit_jobs, link)
 
-class _RelayedResponder(Responder):
-    def __init__(self, channel: ChannelToWorker, request_id: int) -> None:
-        self.is_writable = False
-        self.stream = None
-        self._channel = channel
-        self._request_id = request_id
-        self._window_bytes = STREAM_WINDOW_BYTES
-
-    def send_response(self, head: bytes, body: bytes) -> None:
-        self._end_request(Response(self._request_id, head, body))
-
-    def start_stream(self, stream: ResponseStream) -> None:
-        self.stream = stream
-        self._channel.streaming[self._request_id] = self
-        self._channel.send_message(StreamStart(self._request_id))
-
-    def write_stream(self, data: bytes) -> None:
-        self._window_bytes -= len(data)
-        if needs_resume := self._window_bytes <= 0:
-            self.is_writable, self._window_bytes = False, STREAM_WINDOW_BYTES
-        self._channel.send_message(StreamData(self._request_id, data, needs_resume))
-
-    def close(self) -> None:
-        self._end_request(Close(self._request_id))
-
-    def _end_request(self, message: Response | Close) -> None:
-        self._channel.streaming.pop(self._request_id, None)
-        self._channel.send_message(message)
+    def _check_heartbeat(self) -> None:
+        """A worker that compiles rules is silent too, but the peer does not wait for it."""
+        if self.closed.is_set():
+            return
+        runs_trials = self.job_runner is not None and self.link is not None
+        is_awaited = runs_trials or (self.ports is not None and bool(self.ports.call_replies))
+        is_stopped = os.waitid(os.P_PID, self._pid, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        self._silent_check_count = self._silent_check_count + 1 if is_awaited or is_stopped else 0
+        max_count = MAX_SILENT_TRIAL_CHECK_COUNT if runs_trials else MAX_SILENT_PORT_CHECK_COUNT
+        if self._silent_check_count > max_count:
+            self.has_stalled = True
+            self._transport.abort()
+        self._loop.call_later(WATCHDOG_INTERVAL_SECONDS, self._check_heartbeat)

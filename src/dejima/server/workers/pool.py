@@ -1,14 +1,17 @@
-"""Starts, updates, replaces and stops the client workers of a peer."""
+"""Starts, updates, replaces and stops the workers of a peer."""
 
 import asyncio
 import logging
+import os
 import pickle
 import socket
 import subprocess
+import sys
 from contextlib import closing
 from functools import partial
-from typing import Protocol, cast
+from typing import TYPE_CHECKING, Protocol, cast
 
+from dejima.config.cores import IdleCoreMeter
 from dejima.config.launch import PeerLaunch
 from dejima.errors import DejimaError
 from dejima.frontends import limits
@@ -17,20 +20,20 @@ from dejima.frontends.server import ClientApis
 from dejima.runtime.driver import Driver
 from dejima.server.reloads import Activation
 from dejima.server.service import RunningPeer
-from dejima.server.workers.messages import (
-    AdapterChange,
-    Cancellation,
-    Credentials,
-    Drain,
-    MessageToWorker,
-    PeerState,
-)
+from dejima.server.workers import scaling
+from dejima.server.workers.job_runner import WorkerJobRunner
+from dejima.server.workers.messages import Cancellation, Configuration, Drain, MessageToWorker, PeerState
 from dejima.server.workers.peer_side import ChannelToWorker
-from dejima.server.workers.process import start_worker_process
+from dejima.server.workers.port_requests import PortRequests
 from dejima.server.workers.shared_memory import SharedCounters
+
+if TYPE_CHECKING:
+    from dejima.backends.postgresql.database import PostgresqlDatabase
 
 MAX_FAILED_START_COUNT = 3
 START_CHECK_SECONDS = 0.05
+MIN_RESTART_DELAY_SECONDS = 0.5
+MAX_RESTART_DELAY_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -41,6 +44,8 @@ class _PortableReader(Protocol):
 
 
 class WorkerPool:
+    """The first `http_workers` indexes serve the client ports, and the others run trials."""
+
     def __init__(
         self, launch: PeerLaunch, service: RunningPeer, apis: ClientApis, driver: Driver, lock_descriptor: int
     ) -> None:
@@ -50,22 +55,27 @@ class WorkerPool:
         self._service = service
         self._driver = driver
         self._lock_descriptor = lock_descriptor
-        self._counters = SharedCounters.create_file(launch.data_directory, launch.http_workers)
-        self._counters.position[0] = service.get_position()
+        self._max_trial_count = launch.max_trial_workers
+        max_worker_count = launch.http_workers + self._max_trial_count
+        self._counters = SharedCounters.create_file(launch.data_directory, max_worker_count)
         self._state = PeerState()
         self._rules_version: int | None = None
-        self._adapter: object = None
-        self._adapter_change = AdapterChange(None)
+        self._adapter: PostgresqlDatabase | None = None
         self._is_stopping = self._is_draining = False
-        self._channels: set[ChannelToWorker] = set()
-        self._tasks = [
-            asyncio.create_task(self._supervise_worker(index)) for index in range(launch.http_workers)
+        self._channels: dict[int, ChannelToWorker] = {}
+        self._port_tasks = [
+            asyncio.create_task(self._supervise_port_worker(index)) for index in range(launch.http_workers)
         ]
-        if launch.replica_count > 1:
+        self._scaler = scaling.WorkerScaler(
+            launch.trial_workers, self._max_trial_count, IdleCoreMeter().measure_idle_cores
+        )
+        self._trial_tasks: list[asyncio.Task[None]] = []
+        self._tasks = [asyncio.create_task(self._follow_load())]
+        if launch.replica_count > 1 and launch.http_workers:
             self._tasks.append(asyncio.create_task(self._serve_until_started()))
         apis.context.forward_cancellation = lambda key: self._broadcast_message(Cancellation(0, key))
         driver.poll_listeners.append(self._handle_poll)
-        driver.schedule_poll()
+        self.publish_state()
 
     def publish_state(self) -> None:
         """Inform the workers if the peer's readiness, rules or adapter have changed."""
@@ -76,13 +86,13 @@ class WorkerPool:
         self._rules_version, pattern = service.rules_version, service.partial_copy_pattern
         self._state = PeerState(
             is_ready,
-            self._pickle_reader_factory() if is_ready else None,
+            self._pickle_reader_factory() if is_ready and self._launch.http_workers else None,
             None if pattern is None else pickle.dumps(pattern),
             self._launch.replica_count > 1
             and (self._is_stopping or self._apis.context.queries.is_in_takeover()),
         )
         self._broadcast_message(self._state)
-        if self._launch.has_sql_workers:
+        if self._launch.has_sql_workers or self._max_trial_count:
             self._publish_adapter()
 
     def revoke_readiness(self) -> None:
@@ -98,43 +108,48 @@ class WorkerPool:
         def apply_reload() -> None:
             reload_context()
             self._launch = launch
-            for channel in self._channels:
-                self._send_credentials(channel)
+            for channel in self._channels.values():
+                self._send_configuration(channel)
 
         return apply_reload
 
     async def drain_requests(self) -> None:
         """Stop accepting requests and wait for the running ones. The peer must keep running meanwhile."""
         self._is_draining = True
-        for listening_socket in self._apis.worker_sockets:
+        for listening_socket in self._apis.worker_sockets if self._port_tasks else ():
             listening_socket.close()
         self._broadcast_message(Drain())
-        await asyncio.wait(self._tasks, timeout=limits.DRAIN_TIMEOUT_SECONDS)
+        if self._port_tasks:
+            await asyncio.wait(self._port_tasks, timeout=limits.DRAIN_TIMEOUT_SECONDS)
 
     async def close(self) -> None:
         """Kill the workers. Their clients lose their connections, which promises no outcome."""
         self.revoke_readiness()
-        for task in self._tasks:
+        for task in (tasks := self._tasks + self._port_tasks + self._trial_tasks):
             task.cancel()
-        await asyncio.wait(self._tasks)
+        await asyncio.wait(tasks)
 
     def _handle_poll(self) -> None:
         """Publish a changed state before any response that shows it."""
-        self._counters.position[0] = self._service.get_position()
-        self.publish_state()
-        for channel in self._channels:
-            channel.flush_messages()
+        if self._channels:
+            self._counters.position[0] = self._service.get_position()
+            self.publish_state()
+            for channel in self._channels.values():
+                channel.flush_messages()
 
     def _publish_adapter(self) -> None:
         from dejima.server.workers.session_host import WorkerSessionHost  # It needs the optional psycopg.
 
         adapter = self._service.get_postgresql_adapter() if self._service.deferred_reads is None else None
         if adapter is not self._adapter:
-            self._adapter, self._adapter_change = adapter, AdapterChange(None)
-            if adapter is not None:
-                adapter.session_host = WorkerSessionHost(adapter, self._channels)
-                self._adapter_change = AdapterChange(pickle.dumps(adapter.create_attachment()))
-            self._broadcast_message(self._adapter_change)
+            self._adapter = adapter
+            if adapter is not None and self._launch.has_sql_workers:
+                adapter.session_host = WorkerSessionHost(adapter, self._channels.values())
+            for channel in filter(self._has_adapter, self._channels.values()):
+                channel.change_adapter(adapter)
+
+    def _has_adapter(self, channel: ChannelToWorker) -> bool:
+        return channel.job_runner is not None or self._launch.has_sql_workers
 
     def _pickle_reader_factory(self) -> bytes | None:
         if self._service.partial_copy_pattern is not None or self._service.deferred_reads is not None:
@@ -142,23 +157,51 @@ class WorkerPool:
         with closing(self._service.open_reader()) as reader:
             return pickle.dumps(partial(type(reader), *cast(_PortableReader, reader).arguments))
 
+    def _list_port_channels(self) -> list[ChannelToWorker]:
+        return [channel for channel in self._channels.values() if channel.ports is not None]
+
     def _broadcast_message(self, message: MessageToWorker) -> None:
-        for channel in self._channels:
+        for channel in self._list_port_channels():
             channel.send_urgent_message(message)
 
-    def _send_credentials(self, channel: ChannelToWorker) -> None:
+    def _send_configuration(self, channel: ChannelToWorker) -> None:
         socket_count = len(self._apis.http_sockets)
-        channel.send_urgent_message(Credentials(self._launch, channel.worker_index, socket_count))
+        channel.send_urgent_message(Configuration(self._launch, self._has_adapter(channel), socket_count))
 
     async def _serve_until_started(self) -> None:
         """A worker takes longer to start than the rest of a promotion."""
         listeners = await self._apis.serve_worker_sockets()
-        while not (self._is_draining or any(channel.started.is_set() for channel in self._channels)):
+        while not (self._is_draining or any(each.is_started for each in self._list_port_channels())):
             await asyncio.sleep(START_CHECK_SECONDS)
         for listener in listeners:
             listener.stop_accepting()
 
-    async def _supervise_worker(self, index: int) -> None:
+    async def _follow_load(self) -> None:
+        """Keep one supervisor for each of the scaler's workers."""
+        tasks, first_index = self._trial_tasks, self._launch.http_workers
+        while True:
+            for index in range(len(tasks), self._scaler.worker_count):
+                tasks.append(asyncio.create_task(self._supervise_trial_worker(first_index + index)))
+            if len(tasks) > self._scaler.worker_count:
+                await self._retire_worker(first_index + len(tasks) - 1)
+            if self._max_trial_count == self._launch.trial_workers:
+                return
+            position, meter = self._service.get_position(), scaling.UtilizationMeter()
+            await asyncio.sleep(scaling.SAMPLE_INTERVAL_SECONDS)
+            self._scaler.add_sample(
+                self._service.get_position() - position,
+                meter.measure_utilization(),
+                [each.utilization for each in self._channels.values() if each.takes_jobs],
+            )
+
+    async def _retire_worker(self, index: int) -> None:
+        while (channel := self._channels.get(index)) and not channel.drain_work():
+            await asyncio.sleep(START_CHECK_SECONDS)
+        self._trial_tasks[-1].cancel()
+        await asyncio.wait(self._trial_tasks[-1:])
+        self._trial_tasks.pop()
+
+    async def _supervise_port_worker(self, index: int) -> None:
         failed_start_count = 0
         try:
             while not self._is_draining:
@@ -169,30 +212,59 @@ class WorkerPool:
         except Exception as error:
             self._driver.report_failure(error)
 
+    async def _supervise_trial_worker(self, index: int) -> None:
+        """The peer does the work of a worker that cannot start."""
+        delay_seconds = MIN_RESTART_DELAY_SECONDS
+        while not self._is_draining:
+            has_failed = False
+            if self._service.get_postgresql_adapter().can_attach_trials():
+                try:
+                    has_failed = not await self._run_worker(index)
+                except OSError as error:
+                    has_failed = True
+                    logger.error("trial_worker_failed", extra={"cause": str(error)})
+            delay_seconds = 2 * delay_seconds if has_failed else MIN_RESTART_DELAY_SECONDS
+            await asyncio.sleep(min(delay_seconds, MAX_RESTART_DELAY_SECONDS))
+
     async def _run_worker(self, index: int) -> bool:
-        """Wait for the exit of a new worker, and return whether it had started to serve."""
+        """Wait for the exit of a new worker, and return whether it had finished its start."""
+        serves_ports = index < self._launch.http_workers
         peer_socket, worker_socket = socket.socketpair()
-        channel = ChannelToWorker(self._service, self._apis, peer_socket, self._counters, index)
         with worker_socket:
-            process = self._start_process(worker_socket)
+            process = self._start_process(index, [worker_socket, *serves_ports * self._apis.worker_sockets])
+        channel = ChannelToWorker(index, process.pid, peer_socket, self._counters)
+        if serves_ports:
+            channel.ports = PortRequests(channel, self._service, self._apis)
+        else:
+            channel.job_runner = cast(WorkerJobRunner, self._driver.job_runner)
         try:
             await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=peer_socket)
-            self._channels.add(channel)
-            self._send_credentials(channel)
-            channel.send_urgent_message(self._state)
-            if self._launch.has_sql_workers:
-                channel.send_urgent_message(self._adapter_change)
+            self._counters.position[0] = self._service.get_position()
+            self.publish_state()
+            self._channels[index] = channel
+            self._send_configuration(channel)
+            if serves_ports:
+                channel.send_urgent_message(self._state)
+            if self._has_adapter(channel):
+                channel.change_adapter(self._adapter)
             if not self._is_draining:
                 await channel.closed.wait()
         finally:
-            self._channels.discard(channel)
+            self._channels.pop(index, None)
+            channel.closed.set()
             process.kill()
             exit_code = process.wait()
         if not self._is_draining:
-            logger.error("http_worker_exited", extra={"pid": process.pid, "exit_code": exit_code})
-        return channel.started.is_set()
+            cause = "it has stalled" if channel.has_stalled else "it has exited"
+            event = "http_worker_exited" if serves_ports else "trial_worker_lost"
+            logger.error(event, extra={"pid": process.pid, "exit_code": exit_code, "cause": cause})
+        return channel.is_started
 
-    def _start_process(self, worker_socket: socket.socket) -> subprocess.Popen[bytes]:
-        sockets = [worker_socket, *self._apis.worker_sockets]
+    def _start_process(self, index: int, sockets: list[socket.socket]) -> subprocess.Popen[bytes]:
+        """The child dies with the peer."""
         descriptors = [self._counters.descriptor, *map(socket.socket.fileno, sockets)]
-        return start_worker_process("dejima.server.workers.worker_side", descriptors, [self._lock_descriptor])
+        return subprocess.Popen(
+            [sys.executable, "-P", "-m", __package__, *map(str, [os.getpid(), index, *descriptors])],
+            stdin=subprocess.DEVNULL,
+            pass_fds=[*descriptors, self._lock_descriptor],
+        )

@@ -12,6 +12,7 @@ from dejima.engine import waiting
 from dejima.engine.interface import Commit, OpenCommit, Trial, TrialRequest
 from dejima.model.transactions import Refusal
 from dejima.server.workers.peer_side import ChannelToWorker
+from dejima.server.workers.port_requests import PortRequests
 
 
 class WorkerSessionHost:
@@ -47,27 +48,27 @@ class WorkerSessionHost:
 
     def _notify_hosts(self, method_name: str) -> None:
         getattr(self._local_host, method_name)()
-        for channel in self._list_hosting_channels():
-            channel.call_session_host(method_name, pickle.dumps(()), lambda _: None)
+        for host in self._list_worker_hosts():
+            host.call_session_host(method_name, pickle.dumps(()), lambda _: None)
 
     def _call_hosts(self, method_name: str, *arguments: object) -> Any:
         """Wait for the first true result. Return None if no host has one, or its worker exits."""
         result = getattr(self._local_host, method_name)(*arguments)
-        if result or not (channels := self._list_hosting_channels()):
+        if result or not (hosts := self._list_worker_hosts()):
             return result
         results = []
 
         def call_workers(resume: Callable[[Any], object]) -> None:
             def add_result(worker_result: Any) -> None:
                 results.append(worker_result)
-                if not any(results[:-1]) and (worker_result or len(results) == len(channels)):
+                if not any(results[:-1]) and (worker_result or len(results) == len(hosts)):
                     resume(worker_result)
 
             pickled_arguments = pickle.dumps(arguments)
-            for channel in channels:
-                channel.call_session_host(method_name, pickled_arguments, add_result)
+            for host in hosts:
+                host.call_session_host(method_name, pickled_arguments, add_result)
 
         return waiting.wait_for_callback(call_workers)
 
-    def _list_hosting_channels(self) -> list[ChannelToWorker]:
-        return [each for each in self._channels if each.started.is_set() and not each.closed.is_set()]
+    def _list_worker_hosts(self) -> list[PortRequests]:
+        return [each.ports for each in self._channels if each.ports is not None and each.link is not None]

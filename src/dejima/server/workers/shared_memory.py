@@ -1,4 +1,4 @@
-"""The integers that a peer and its client workers read without a message."""
+"""The integers that a peer and its workers read without a message."""
 
 import mmap
 import os
