@@ -1,6 +1,7 @@
 """Keeps a worker's PostgreSQL adapter attached to the current one of its peer."""
 
 import asyncio
+import logging
 import pickle
 from collections.abc import Callable
 from contextlib import suppress
@@ -14,6 +15,8 @@ from dejima.server.workers.channel import Channel
 from dejima.server.workers.link_to_peer import LinkToPeer
 
 DATABASE_CHECK_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
 
 
 class AttachedAdapter:
@@ -68,6 +71,8 @@ class AttachedAdapter:
         try:
             adapter = await run_in_lane(lambda: attach_database(attachment))
         except DejimaError as error:
+            if str(error) != self._attach_failure:
+                logger.warning("worker_attach_failed", extra={"cause": str(error)})
             self._attach_failure = str(error)
         else:
             self._attach_failure = ""
