@@ -38,7 +38,7 @@ def list_events(cluster, name):
 
 def wait_for_workers(cluster):
     def list_running_pids():
-        return list(
+        return set(
             filter(psutil.pid_exists, (each["pid"] for each in list_events(cluster, "trial_worker_ready")))
         )
 
@@ -96,8 +96,9 @@ def test_stalled_worker_is_replaced(cluster):
 
 def test_worker_follows_a_migration(cluster):
     (cluster.directory / "peers/a/migration.sql").write_text("CREATE TABLE note (id serial PRIMARY KEY)")
+    ready_count = len(list_events(cluster, "trial_worker_ready"))
     run_command("reconfigure", cluster.directory)
-    wait_for_workers(cluster)
+    wait_until(lambda: len(list_events(cluster, "trial_worker_ready")) >= ready_count + 2)
 
     outcome = cluster.commit_transaction("a", "INSERT INTO note DEFAULT VALUES RETURNING id")
 
