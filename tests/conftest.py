@@ -46,6 +46,12 @@ SLOWEST_PATHS = (
 def pytest_addoption(parser):
     parser.addoption("--fail-on-skip", action="store_true", help="Fail the run if any test is skipped.")
     parser.addoption(
+        "--attempt-workers",
+        type=int,
+        default=0,
+        help="Give each peer of a scripted scenario this many workers.",
+    )
+    parser.addoption(
         "--update-records", action="store_true", help="Rewrite the files of tests/costs/records."
     )
 

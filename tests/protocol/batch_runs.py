@@ -92,10 +92,10 @@ class BatchRun(ClaimRun):
             self._faults._inject_fault(name)
 
 
-def run_batch_seed(seed, write_trace=None):
-    return run_claim_seed(seed, write_trace, BatchRun)
+def run_batch_seed(seed, write_trace=None, *, has_workers=False):
+    return run_claim_seed(seed, write_trace, BatchRun, has_workers=has_workers)
 
 
 if __name__ == "__main__":
-    for seed in range(*map(int, sys.argv[1:])):
-        print(seed, dict(run_batch_seed(seed)))
+    for seed in range(*map(int, sys.argv[1:3])):
+        print(seed, dict(run_batch_seed(seed, has_workers="--workers" in sys.argv)))

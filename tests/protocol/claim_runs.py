@@ -199,9 +199,11 @@ def run_serially(databases, transaction, end_sql):
     return is_accepted
 
 
-def run_claim_seed(seed, write_trace=None, run_class=ClaimRun):
+def run_claim_seed(seed, write_trace=None, run_class=ClaimRun, *, has_workers=False):
     """Return the sums of the peers' counters, or raise if the run breaks a promise."""
     run = run_class(seed, write_trace)
+    if has_workers:
+        run.scenario.add_workers()
     peers = run.scenario.cluster.peers
     with ExitStack() as stack:
         databases = {name: stack.enter_context(closing(sqlite3.connect(":memory:"))) for name in peers}
@@ -215,5 +217,5 @@ def run_claim_seed(seed, write_trace=None, run_class=ClaimRun):
 
 
 if __name__ == "__main__":
-    for seed in range(*map(int, sys.argv[1:])):
-        print(seed, dict(run_claim_seed(seed)))
+    for seed in range(*map(int, sys.argv[1:3])):
+        print(seed, dict(run_claim_seed(seed, has_workers="--workers" in sys.argv)))

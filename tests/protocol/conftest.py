@@ -1,6 +1,12 @@
 import pytest
 
 from dejima.protocol.peer import Peer
+from tests.protocol.scenarios import Scenario
+
+
+@pytest.fixture(autouse=True)
+def set_worker_count(pytestconfig, monkeypatch):
+    monkeypatch.setattr(Scenario, "worker_count", pytestconfig.getoption("attempt_workers"))
 
 
 @pytest.fixture

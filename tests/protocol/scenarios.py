@@ -28,6 +28,9 @@ send_partial_inputs = patch.multiple(
 class Scenario:
     """A started cluster without faults, which records every packet."""
 
+    worker_count = 0
+    """Of each peer, besides its main process."""
+
     def __init__(self, alliance, databases, state_query, seed=0, write_trace=print):
         self.cluster = Cluster(alliance, databases, state_query, seed, write_trace)
         self.replica_sets = [ReplicaSet(self.cluster, name, 2) for name in alliance.standby_addresses]
@@ -39,6 +42,14 @@ class Scenario:
         self.cluster.network.observers.append(self.packets.append)
         self.cluster.start_processes()
         self.wait_until_idle()
+        if self.worker_count:
+            self.add_workers(self.worker_count)
+
+    def add_workers(self, worker_count=None):
+        """Like `Cluster.add_workers`, and wait until they take attempts."""
+        self.cluster.add_workers(worker_count)
+        pools = self.cluster.worker_pools.values()
+        self.wait_until(lambda: all(pool.peer.node is None or pool.has_all_slots() for pool in pools))
 
     def submit_transaction(self, origin, *actions, timeout_seconds=5.0):
         transaction = self.clients.create_transaction(origin, actions)

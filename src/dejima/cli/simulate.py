@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from typing import Annotated
 
 import typer
@@ -17,15 +18,23 @@ def run_simulation(
     ] = None,
     reconfigure: Annotated[bool, typer.Option(help="Instead, join, change, leave and evict.")] = False,
     standbys: Annotated[bool, typer.Option(help="Give one or two peers standbys, which fail too.")] = False,
+    overload: Annotated[bool, typer.Option(help="Instead, write faster than some peers can commit.")] = False,
+    workers: Annotated[
+        bool, typer.Option(help="Give each peer up to three workers, which fail too.")
+    ] = False,
 ) -> None:
     """Check the protocol in a deterministic simulation with random topologies, traffic and faults."""
     if regions:
         _print_scaling(regions, seed)
         return
+    from dejima.verification.simulation import overload as overload_run
     from dejima.verification.simulation import reconfiguration, run
     from dejima.verification.simulation.standbys import run as standby_run
 
-    run_seed = reconfiguration.run_seed if reconfigure else (standby_run if standbys else run).run_seed
+    module = (
+        reconfiguration if reconfigure else standby_run if standbys else overload_run if overload else run
+    )
+    run_seed = partial(module.run_seed, has_workers=workers)
     counts, failed_seeds = (
         _trace_seed(run_seed, seed) if count == 1 else _sweep_seeds(run_seed, seed, count, processes)
     )

@@ -10,6 +10,7 @@ from dejima.verification.simulation.network import Network, Packet
 from dejima.verification.simulation.orders import ProposalChecker
 from dejima.verification.simulation.process import Environment, NodeProcess, PeerProcess, WitnessProcess
 from dejima.verification.simulation.scheduler import Scheduler, TraceWriter
+from dejima.verification.simulation.workers import MAX_WORKER_COUNT, WorkerPool
 
 
 class Cluster:
@@ -43,6 +44,13 @@ class Cluster:
         """All processes of each peer that has standbys."""
         self.routers: dict[str, Callable[[Packet], None]] = {}
         """These get the packets for such peers and their replicas."""
+        self.worker_pools: dict[PeerProcess, WorkerPool] = {}
+
+    def add_workers(self, worker_count: int | None = None) -> None:
+        """Give each peer and each of its replicas `worker_count` further workers, or else a random number."""
+        for peer in self.list_peer_processes():
+            count = self.random.randint(0, MAX_WORKER_COUNT) if worker_count is None else worker_count
+            self.worker_pools[peer] = WorkerPool(peer, self.environment, count)
 
     def list_processes(self) -> list[NodeProcess[Any]]:
         return [

@@ -9,7 +9,13 @@ from dejima.protocol.consensus import witness_messages
 from dejima.verification.simulation.cluster import Cluster
 from dejima.verification.simulation.disk_faults import DiskFaults
 from dejima.verification.simulation.network import Conditions, Filter, Packet
-from dejima.verification.simulation.process import DATABASE_CRASH_POINTS, LOG_CRASH_POINTS, NodeProcess
+from dejima.verification.simulation.process import (
+    DATABASE_CRASH_POINTS,
+    LOG_CRASH_POINTS,
+    NodeProcess,
+    PeerProcess,
+)
+from dejima.verification.simulation.worker_faults import WorkerFaults
 
 _TRIGGER_TYPES: list[tuple[type, ...]] = [
     get_args(messages.Message),
@@ -35,14 +41,24 @@ class FaultInjector:
         self._scheduler = cluster.scheduler
         self._is_active = False
         self._filters: list[Filter] = []
+        self._normal_delays: dict[PeerProcess, tuple[float, float, float]] = {}
         self.disks = DiskFaults(cluster)
+        self._workers = WorkerFaults(cluster, self._draw_duration)
         self._queue_host: str | None = None
         self._trigger_types = self._random.choice(_TRIGGER_TYPES)
         self._triggered_fault_budget = self._random.choice([0, 2, 4, 8])
         self._faults = self._choose_faults()
         self._configure_processes()
 
-    def schedule_faults(self, duration: float) -> None:
+    def saturate_peers(self) -> None:
+        """Until `heal_cluster`, slow the event loop, the log or the database of one or two peers."""
+        for peer in self._random.sample(self._cluster.list_peer_processes(), self._random.randint(1, 2)):
+            self._normal_delays[peer] = peer.max_poll_delay, peer.max_sync_delay, peer.max_job_delay
+            peer.max_poll_delay = self._random.choice([0.002, 0.02, 0.1])
+            peer.max_sync_delay = self._random.choice([0.002, 0.03, 0.3])
+            peer.max_job_delay = self._random.choice([0.01, 0.1, 0.5])
+
+    def schedule_faults(self, duration: float, *, is_network_reliable: bool = False) -> None:
         """Degrade the network, and inject faults at random times and directly after random messages."""
         random = self._random
         self._is_active = True
@@ -54,6 +70,8 @@ class FaultInjector:
             long_delay_probability=random.choice([0.0, 0.01, 0.1]),
             max_long_delay=random.choice([0.03, 0.3, 1.5]),
         )
+        if is_network_reliable:
+            self._cluster.network.conditions = Conditions(is_ordered=True)
         self._cluster.network.observers.append(self._trigger_fault)
         for _ in range(random.choice([0, 2, 5, 10])):
             self._scheduler.schedule(random.uniform(0, duration), self._inject_fault, self._draw_node())
@@ -70,6 +88,8 @@ class FaultInjector:
         self._cluster.network.observers.remove(self._trigger_fault)
         for packet_filter in self._filters.copy():
             self._remove_filter(packet_filter)
+        for peer, delays in self._normal_delays.items():
+            peer.max_poll_delay, peer.max_sync_delay, peer.max_job_delay = delays
         for process in self._cluster.list_processes():
             process.crash_point = None
             process.resume()
@@ -92,6 +112,8 @@ class FaultInjector:
             self.disks.restore_peer_database: 0.3,
             self.disks.roll_back_peer: 0.3,
         }
+        if self._cluster.worker_pools:
+            probabilities |= dict.fromkeys(self._workers.list_faults(), 0.6)
         faults = [
             fault for fault, probability in probabilities.items() if self._random.random() < probability
         ]
@@ -114,6 +136,8 @@ class FaultInjector:
                 peer.database.track_unsynced_commits()
             if 0.25 < draw < 0.85:
                 peer.max_job_delay = 2 * peer.max_sync_delay
+
+        self._workers.configure_pools()
 
     def _draw_node(self) -> str:
         return self._random.choice([*self._cluster.processes, *self._cluster.peers])

@@ -26,6 +26,7 @@ from dejima.protocol.peer import Peer
 from dejima.protocol.records import Prepared
 from dejima.protocol.recovery import recover_state
 from dejima.storage.replay import replay_records
+from dejima.verification.simulation.channels import Channel
 from dejima.verification.simulation.database import (
     AppliedCommit,
     ObservedDatabase,
@@ -69,6 +70,13 @@ class NodeProcess(ABC, Generic[NodeType]):
         self.crash_point: str | None = None
         """The process crashes when it next reaches this step."""
         self.crash_listeners: list[Callable[[], None]] = []
+        self.start_listeners: list[Callable[[], None]] = []
+        """Each is called when `node` has been created."""
+        self.channels: dict[int, Channel] = {}
+        """By key of `Effects.channel_batches`."""
+        self.select_receiver: Callable[[Packet], NodeProcess[Any]] = lambda _: self
+        self.list_children: Callable[[], list[NodeProcess[Any]]] = list
+        """Returns the other running processes of this node."""
         self.clock_offset = 0.0
         self.max_poll_delay = 0.0001
         self.max_sync_delay = 0.001
@@ -114,12 +122,16 @@ class NodeProcess(ABC, Generic[NodeType]):
         if self.is_running:
             self._handle_crash()
 
-    def pause(self) -> None:
+    def pause(self, *, with_children: bool = True) -> None:
+        for child in self.list_children() if with_children else ():
+            child.pause()
         if self.is_running and self._paused_events is None:
             self._scheduler.trace_event(self.name, "pauses")
             self._paused_events = []
 
     def resume(self) -> None:
+        for child in self.list_children():
+            child.resume()
         if self._paused_events is not None:
             self._scheduler.trace_event(self.name, "resumes")
             events, self._paused_events = self._paused_events, None
@@ -132,13 +144,15 @@ class NodeProcess(ABC, Generic[NodeType]):
             self._run_event(self.crash_count, self._call_handler, handler)
 
     def receive_packet(self, packet: Packet) -> None:
-        def handle_packet(node: NodeType, now: float) -> None:
+        receiver = self.select_receiver(packet)
+
+        def handle_packet(node: Node, now: float) -> None:
             message = _DECODER.decode(packet.payload)
-            self._scheduler.trace_event(self.name, "receives from", packet.sender, message)
+            self._scheduler.trace_event(receiver.name, "receives from", packet.sender, message)
             with suppress(ProtocolViolationError) if self.may_close_connection() else nullcontext():
                 node.handle_message(packet.sender, message, now)
 
-        self.call_node(handle_packet)
+        receiver.call_node(handle_packet)
 
     def _schedule_event(self, delay: float, callback: Callable[..., object], *arguments: Any) -> None:
         self._scheduler.schedule(delay, self._run_event, self.crash_count, callback, *arguments)
@@ -177,8 +191,13 @@ class NodeProcess(ABC, Generic[NodeType]):
 
     def _recover_node(self) -> None:
         records = self.log.read_records(self.log.checkpoint_index)
-        self.node = self._create_node(records, Random(self._random.getrandbits(64)))
+        self._install_node(self._create_node(records, Random(self._random.getrandbits(64))))
+
+    def _install_node(self, node: NodeType) -> None:
+        self.node = node
         self._request_poll(0.0)
+        for listener in self.start_listeners:
+            listener()
 
     def _call_handler(self, handler: Callable[[NodeType, float], object]) -> None:
         handler(self.get_node(), self.now)
@@ -201,7 +220,9 @@ class NodeProcess(ABC, Generic[NodeType]):
         effects = node.poll(self.now)
         for receiver, messages in effects.messages.items():
             for message in messages:
-                self._send_message(receiver, message)
+                self.send_message(receiver, message)
+        for index, batch in (effects.channel_batches or {}).items():
+            self.channels[index].send_batch(batch)
         for reply, outcome in effects.replies:
             self._send_reply(reply, outcome)
         for record in effects.records:
@@ -223,7 +244,7 @@ class NodeProcess(ABC, Generic[NodeType]):
     def _start_job(self, job: Job, callback: ResultCallback) -> None:
         raise ViolationError(f"{self.name} has no database for {job}")
 
-    def _send_message(self, receiver: str, message: Any) -> None:
+    def send_message(self, receiver: str, message: Any) -> None:
         self._network.send_message(self.name, receiver, message)
 
     def _send_reply(self, reply: ReplyCallback, outcome: Outcome) -> None:
@@ -276,7 +297,7 @@ class PeerProcess(NodeProcess[Peer]):
         self.database.storage.adapter.reload_state()
         files = self.database.storage.files
         database = ManagedDatabase(self.database.reopen, *files)
-        self._managed_database = database.open_handle()
+        self.managed_database = database.open_handle()
         scans = SimulatedScanRunner(database.adapter, self._call_later)
         replay_records(records, database, self.now)
         recovered = recover_state(records)
@@ -288,16 +309,19 @@ class PeerProcess(NodeProcess[Peer]):
 
     def _start_job(self, job: Job, callback: ResultCallback) -> None:
         """A trial reports the position from before its delay, as one that a commit overtakes does."""
-        position = self._managed_database.position
+        position = self.managed_database.position
 
         def run_job() -> None:
-            result = self._managed_database.run_job(job)
+            result = self.managed_database.run_job(job)
             for trial in result if isinstance(job, RunTrials) and self.max_job_delay else ():
                 trial.snapshot_position = position
             deliver = partial(self._call_handler, lambda node, now: node.handle_result(callback, result, now))
             self.deliver_result(job, partial(self._schedule_event, self.draw_job_delay(job), deliver))
 
         self._schedule_event(self.draw_job_delay(job), run_job)
+
+    def send_worker_message(self, receiver: str, message: Any) -> None:
+        self.send_message(receiver, message)
 
     def deliver_result(self, job: Job, deliver: Callable[[], None]) -> None:
         deliver()

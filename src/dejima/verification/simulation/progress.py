@@ -99,6 +99,8 @@ def _find_unfinished_work(cluster: Cluster, clients: Clients) -> Iterator[str]:
 
 def _find_retained_state(cluster: Cluster) -> Iterator[str]:
     """Describe the attempts that a checkpoint of any node would still store, and the running timers."""
+    for pool in cluster.worker_pools.values():
+        yield from pool.list_unfinished_work()
     for name, process in cluster.processes.items():
         if (node := process.node) is None:
             yield f"{name} is down"

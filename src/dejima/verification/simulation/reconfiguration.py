@@ -93,9 +93,11 @@ def _create_share(group: str, columns: list[str], condition: str) -> Share:
     )
 
 
-def run_seed(seed: int, write_trace: TraceWriter | None = None) -> Counter[str]:
+def run_seed(seed: int, write_trace: TraceWriter | None = None, *, has_workers: bool = False) -> Counter[str]:
     """Return counts of the run's changes, outcomes and faults, or raise `ViolationError`."""
     with closing(ReconfigurationRun(seed, write_trace)) as run:
+        if has_workers:
+            run.cluster.add_workers()
         return run.execute_phases()
 
 
@@ -104,14 +106,14 @@ class ReconfigurationRun:
         settings = Settings(large_transaction_rows=2, chunk_rows=1) if seed % 1000 >= 800 else Settings()
         self._edition = edition = _Edition(has_cycle=seed % 2 == 1, settings=settings)
         self._databases = {name: ReusableDatabase(*edition.create_files(name)) for name in edition.peers}
-        self._cluster = Cluster(
+        self.cluster = Cluster(
             edition.create_files("a").alliance, self._databases, _STATE_QUERY, seed, write_trace
         )
-        self._peers = self._cluster.peers.copy()
-        self._clients = Clients(self._cluster)
-        self._faults = FaultInjector(self._cluster) if self._cluster.random.random() < 0.85 else None
-        self._cluster.network.observers.append(self._check_consent)
-        self._cluster.network.add_filter(self._is_cut_off)
+        self._peers = self.cluster.peers.copy()
+        self._clients = Clients(self.cluster)
+        self._faults: FaultInjector | None = None
+        self.cluster.network.observers.append(self._check_consent)
+        self.cluster.network.add_filter(self._is_cut_off)
         self._has_consent = False
         self._is_withdrawing = False
         self._withdrawn_numbers: set[int] = set()
@@ -125,7 +127,9 @@ class ReconfigurationRun:
             database.adapter.close()
 
     def execute_phases(self) -> Counter[str]:
-        cluster, random = self._cluster, self._cluster.random
+        cluster, random = self.cluster, self.cluster.random
+        if random.random() < 0.85:
+            self._faults = FaultInjector(cluster)
         cluster.start_processes()
         wait_until_idle(cluster, self._clients)
         changes: list[dict[str, Any]] = [
@@ -155,7 +159,7 @@ class ReconfigurationRun:
         return self._peers[name].history_before_rollback is None
 
     def _run_change(self, edition: _Edition) -> None:
-        cluster, random = self._cluster, self._cluster.random
+        cluster, random = self.cluster, self.cluster.random
         duration = random.choice([0.3, 1.0, 3.0])
         is_refused = edition.condition_at_b == "id > 0"
         self._is_withdrawing = (
@@ -200,7 +204,7 @@ class ReconfigurationRun:
 
     def _wait_for_edition(self) -> None:
         """If c resynchronized with the files of its pending leave, cancel that change and then repeat it."""
-        cluster = self._cluster
+        cluster = self.cluster
         wait_for_progress(
             cluster, lambda: iter(()) if self._is_pool_omitted() else self._find_pending_changes()
         )
@@ -210,11 +214,11 @@ class ReconfigurationRun:
                 wait_for_progress(cluster, self._find_pending_changes)
 
     def _is_pool_omitted(self) -> bool:
-        peer = self._cluster.peers.get("c")
+        peer = self.cluster.peers.get("c")
         return peer is not None and "without the group" in peer.get_status().changes.get("pool", "")
 
     def _submit_write(self, origin: str) -> None:
-        random = self._cluster.random
+        random = self.cluster.random
         if not self._has_keys(origin) and (origin == "c" or not self._peers[origin].has_state("ready")):
             return
         actions: list[Any] = [
@@ -234,7 +238,7 @@ class ReconfigurationRun:
         ends = {packet.sender, packet.receiver}
         alliances = [self._databases[name].files.alliance for name in ends & self._databases.keys()]
         return "c" in ends and not (
-            "c" in self._cluster.peers and all("c" in entry.peers for entry in alliances)
+            "c" in self.cluster.peers and all("c" in entry.peers for entry in alliances)
         )
 
     def _check_consent(self, packet: Packet) -> None:
@@ -251,7 +255,7 @@ class ReconfigurationRun:
             yield f"the view that hides a row is not refused: {self._peers['b'].get_status()}"
 
     def _find_pending_changes(self) -> Iterator[str]:
-        for name, peer in self._cluster.peers.items():
+        for name, peer in self.cluster.peers.items():
             self._repeat_resynchronization(peer)
             expected = self._edition.create_files(name).alliance.get_groups(name)
             if peer.get_status().changes or peer.get_node().alliance.get_groups(name) != expected:

@@ -27,12 +27,14 @@ from dejima.verification.simulation.workload import Workload
 _FAULT_FREE_PROBABILITY = 0.12
 
 
-def run_seed(seed: int, write_trace: TraceWriter | None = None) -> Counter[str]:
+def run_seed(seed: int, write_trace: TraceWriter | None = None, *, has_workers: bool = False) -> Counter[str]:
     """Return counts of the run's outcomes, faults and messages, or raise `ViolationError`.
 
     The run depends on its arguments alone. Any other exception is a failure of the simulated code too.
     """
     with closing(Run(seed, write_trace)) as run:
+        if has_workers:
+            run.cluster.add_workers()
         return run.execute_phases()
 
 

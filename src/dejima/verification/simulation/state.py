@@ -23,11 +23,13 @@ class Item(NamedTuple):
 
 
 def get_item_id(zone: int, index: int) -> int:
-    return zone * _ZONE_ID_RANGE + index
+    """The initial rows have the indexes below `ITEMS_PER_ZONE`."""
+    block, offset = divmod(index, _ZONE_ID_RANGE)
+    return (block * len(ZONES) + zone) * _ZONE_ID_RANGE + offset
 
 
 def get_zone(item_id: int) -> int:
-    return item_id // _ZONE_ID_RANGE
+    return item_id // _ZONE_ID_RANGE % len(ZONES)
 
 
 def get_listed_item(state: State, item_id: int) -> Item | None:

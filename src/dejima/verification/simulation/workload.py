@@ -65,6 +65,21 @@ class Workload:
                 random.uniform(0, duration - length), length, random.choices(origins, k=4)
             )
 
+    def schedule_stream(self, duration: float, write_count: int) -> None:
+        """Schedule insertions of new rows, and updates of recent ones, whatever becomes of earlier writes."""
+        random = self._random
+        origins = random.choices(list(self._cluster.peers), k=3)
+        update_probability, update_distance = random.choice([0.1, 0.5]), random.choice([3, 30])
+        item_ids = [get_item_id(0, 0)]
+        for index, delay in enumerate(sorted(random.uniform(0, duration) for _ in range(write_count))):
+            action: Action
+            if random.random() < update_probability:
+                action = UpdateItem(random.choice(item_ids[-update_distance:]), random.randrange(100))
+            else:
+                item_ids.append(get_item_id(random.choice(ZONES), ITEMS_PER_ZONE + index))
+                action = UpsertItem(item_ids[-1], random.randrange(100))
+            self._scheduler.schedule(delay, self._start_client, random.choice(origins), [action])
+
     def create_transaction(self, origin: str, actions: list[Action]) -> Transaction:
         transaction = self._clients.create_transaction(origin, actions)
         if self._cluster.peers[origin].history_before_rollback is not None:

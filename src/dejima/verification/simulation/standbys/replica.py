@@ -134,9 +134,9 @@ class ReplicaProcess(PeerProcess):
 
     async def _start_node(self, node: Peer) -> None:
         await self._write_frame([], is_checkpoint=not self.frames.next_sequence)
-        self.node, self.log = node, SimulatedLog()
+        self.log = SimulatedLog()
         self.replica_set.announce_primary(self)
-        self._request_poll(0.0)
+        self._install_node(node)
 
     def _handle_failure(self, error: BaseException) -> None:
         if not isinstance(error, ReplacedError):
@@ -185,7 +185,7 @@ class ReplicaProcess(PeerProcess):
         self._has_unsynced_frame = False
         await remote_write
 
-    def _send_message(self, receiver: str, message: Any) -> None:
+    def send_message(self, receiver: str, message: Any) -> None:
         def send_if_confirmed(is_confirmed: bool) -> None:
             if is_confirmed:
                 self.replica_set.send_message(self, receiver, message)
@@ -195,6 +195,13 @@ class ReplicaProcess(PeerProcess):
             self.primary.confirm_epoch(send_if_confirmed)
         else:
             send_if_confirmed(self.primary.is_available)
+
+    def send_worker_message(self, receiver: str, message: Any) -> None:
+        """Only the main process can confirm the epoch."""
+        if reports_state(message):
+            self._schedule_event(0.0, self.send_message, receiver, message)
+        else:
+            self.send_message(receiver, message)
 
     def _send_reply(self, reply: ReplyCallback, outcome: Outcome) -> None:
         assert self.primary is not None

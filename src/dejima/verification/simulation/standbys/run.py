@@ -20,9 +20,11 @@ _SIZES = ((2, 2), (2, 2), (2, 2), (2, 1), (1, 1), (1, 2), (3, 2))
 """The number of standbys, and `min_log_copies`."""
 
 
-def run_seed(seed: int, write_trace: TraceWriter | None = None) -> Counter[str]:
+def run_seed(seed: int, write_trace: TraceWriter | None = None, *, has_workers: bool = False) -> Counter[str]:
     """Like `dejima.verification.simulation.run.run_seed`."""
     with closing(StandbyRun(seed, write_trace)) as run:
+        if has_workers:
+            run.cluster.add_workers()
         return run.execute_phases()
 
 
