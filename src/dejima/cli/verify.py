@@ -28,6 +28,6 @@ def verify_alliance(
     if report.stopped_peers:
         typer.echo(
             f"Not running: {', '.join(report.stopped_peers)}. "
-            "A peer that stopped during a commit applies it when it starts."
+            "A peer applies the commits that it lacks when it starts or resumes."
         )
     raise typer.Exit(1)

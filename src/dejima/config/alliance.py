@@ -13,7 +13,7 @@ from dejima.config.levels import (
     MIN_PROTOCOL_LEVEL,
     check_gated_keys,
 )
-from dejima.config.model import Alliance, ColumnType, Group, Settings, SharedTable
+from dejima.config.model import Alliance, ColumnType, Group, Settings, SharedTable, Suspension
 from dejima.config.templates import PLACEHOLDER, MemberSets, expand_template
 
 ALLIANCE_FILE_NAME = "alliance.toml"
@@ -21,6 +21,7 @@ DEFAULT_WITNESS_SET = "default"
 DEFAULT_WITNESSES = ("witness_1", "witness_2", "witness_3")
 WITNESS_SET_SIZES = (3, 5)
 MAX_STANDBY_COUNT = 4
+MIN_SUSPENSION_TIMEOUT_SECONDS, MAX_SUSPENSION_TIMEOUT_SECONDS = 1, 86_400
 MAX_NAME_LENGTH = 63
 """PostgreSQL truncates longer identifiers."""
 RESERVED_PREFIXES = ("dejima_", "sqlite_", "pg_")
@@ -33,7 +34,10 @@ def load_alliance(directory: Path) -> Alliance:
     document = load_document(directory / ALLIANCE_FILE_NAME)
     protocol_level = _get_protocol_level(document)  # It explains the unknown keys of a later release.
     document.check_keys(
-        ("name", "protocol_level", "peers", "witnesses", "witness_sets", "member_sets", "groups", "settings")
+        (
+            *("name", "protocol_level", "peers", "witnesses", "witness_sets", "member_sets", "groups"),
+            *("settings", "suspension"),
+        )
     )
     name = document.get_value("name", str)
     if not 0 < len(name.encode()) <= MAX_NAME_LENGTH:
@@ -53,8 +57,7 @@ def load_alliance(directory: Path) -> Alliance:
     set_table = document.get_section("member_sets")
     member_sets = {name: _get_distinct_names(set_table, name, peers) for name in set_table.values}
     groups = _load_groups(document, peers, member_sets)
-    check_gated_keys(str(document.file), groups, protocol_level)
-    return Alliance(
+    alliance = Alliance(
         name=name,
         peers={name: _get_home_witness_set(section, witness_sets) for name, section in peers.items()},
         witness_sets=witness_sets,
@@ -69,7 +72,10 @@ def load_alliance(directory: Path) -> Alliance:
             for name, node in (peers | witnesses).items()
             if "generation" in node.values
         },
+        suspension=_load_suspension(document, peers, groups),
     )
+    check_gated_keys(str(document.file), alliance, groups, protocol_level)
+    return alliance
 
 
 def list_witnesses(alliance: Alliance) -> list[str]:
@@ -229,21 +235,65 @@ def _load_groups(document: Section, peers: Collection[str], member_sets: MemberS
             members,
             {table_name: _load_table(table) for table_name, table in tables.items()},
             {key: _get_writers(table, members) for key, table in tables.items() if "writers" in table.values},
+            {
+                key: names
+                for key, table in tables.items()
+                if "suspendable" in table.values and (names := _get_members(table, "suspendable", members))
+            },
         )
     return groups
 
 
+def _load_suspension(
+    document: Section, peers: Collection[str], groups: dict[str, Group]
+) -> Suspension | None:
+    members = {name for group in groups.values() for names in group.suspendable.values() for name in names}
+    if "suspension" not in document.values:
+        if members:
+            cause = f"{min(members)} is suspendable, but no controller could suspend it"
+            raise document.create_error("suspension", cause, 'add [suspension] with controller = "NAME"')
+        return None
+    section = document.get_section("suspension")
+    section.check_keys(("controller", "timeout_seconds"))
+    controller = section.get_value("controller", str)
+    if controller not in peers:
+        raise section.create_error(
+            "controller", f"{controller!r} is not a peer", suggest_name(controller, peers)
+        )
+    if controller in members:
+        raise section.create_error(
+            "controller", f"{controller!r} is suspendable", "name a member that no table lists as suspendable"
+        )
+    timeout_seconds = section.get_value("timeout_seconds", float, Suspension(controller).timeout_seconds)
+    if not MIN_SUSPENSION_TIMEOUT_SECONDS <= timeout_seconds <= MAX_SUSPENSION_TIMEOUT_SECONDS:
+        fix = f"use {MIN_SUSPENSION_TIMEOUT_SECONDS} to {MAX_SUSPENSION_TIMEOUT_SECONDS} seconds"
+        raise section.create_error("timeout_seconds", f"{timeout_seconds:g} is out of range", fix)
+    for name, group in groups.items():
+        if group.suspendable and members.issuperset(group.members):
+            raise document.create_error(
+                f"groups.{name}.tables.{min(group.suspendable)}.suspendable",
+                "each member of the group is suspendable from some table, so none could supply a catch-up",
+                "keep one member of the group out of all suspendable lists",
+            )
+    return Suspension(controller, timeout_seconds, tuple(sorted(members)))
+
+
 def _get_writers(table: Section, members: tuple[str, ...]) -> tuple[str, ...]:
-    writers = _get_distinct_names(table, "writers", None)
-    if not writers:
+    if not (writers := _get_members(table, "writers", members)):
         raise table.create_error(
             "writers", "the list is empty", "name a member, or remove the key to allow all"
         )
-    for name in writers:
+    return writers
+
+
+def _get_members(table: Section, key: str, members: tuple[str, ...]) -> tuple[str, ...]:
+    """Return the array `key` in sorted order. Its names must be among `members`."""
+    names = _get_distinct_names(table, key, None)
+    for name in names:
         if name not in members:
             cause = f"{name!r} is not a member of the group"
-            raise table.create_error("writers", cause, suggest_name(name, members))
-    return tuple(sorted(writers))
+            raise table.create_error(key, cause, suggest_name(name, members))
+    return tuple(sorted(names))
 
 
 def _claim_sql_name(table: Section, sql_name: str, owners: dict[str, str]) -> None:
@@ -260,7 +310,7 @@ def _claim_sql_name(table: Section, sql_name: str, owners: dict[str, str]) -> No
 
 
 def _load_table(section: Section) -> SharedTable:
-    section.check_keys(("key", "columns", "writers"))
+    section.check_keys(("key", "columns", "writers", "suspendable"))
     type_names = section.get_value("columns", dict[str, str])
     columns = {}
     for name, type_name in type_names.items():

@@ -51,6 +51,15 @@ class Group(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True)
     tables: dict[str, SharedTable]
     writers: dict[str, tuple[str, ...]] = {}
     """By table, the only members that may change it, sorted. A table without an entry is open to all."""
+    suspendable: dict[str, tuple[str, ...]] = {}
+    """By table, the members without which it takes writes while they are suspended, sorted."""
+
+    def select_suspendable_tables(self, member: str) -> dict[str, SharedTable]:
+        return {name: self.tables[name] for name, members in self.suspendable.items() if member in members}
+
+    def list_required_members(self) -> list[str]:
+        """Return the members that take part in every write of the group."""
+        return [member for member in self.members if not self.select_suspendable_tables(member)]
 
     def is_writer(self, member: str, table: str) -> bool:
         return table not in self.writers or member in self.writers[table]
@@ -88,6 +97,16 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     ordering: Literal["timestamps"] = "timestamps"
 
 
+class Suspension(Struct, frozen=True):
+    """The `[suspension]` table of alliance.toml."""
+
+    controller: str
+    timeout_seconds: float = 10.0
+    """A suspendable member is suspended once it has been unable to vote for this long."""
+    members: tuple[str, ...] = ()
+    """Those that some table lists as suspendable."""
+
+
 class Alliance(Struct, frozen=True, dict=True):
     """The public alliance.toml, with defaults filled in."""
 
@@ -107,6 +126,7 @@ class Alliance(Struct, frozen=True, dict=True):
     """Of each peer that has standbys. An address is "" until `cluster up` chooses it."""
     protocol_level: int = DEFAULT_PROTOCOL_LEVEL
     """With which a new data directory begins, and to which a publication raises the others."""
+    suspension: Suspension | None = None
 
     def list_addresses(self, node: str) -> list[str]:
         """Return the address of each replica of `node`, or none for an unknown node."""

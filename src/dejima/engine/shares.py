@@ -13,6 +13,7 @@ from dejima.engine.refusals import UNIQUE_VIOLATION, StepError
 from dejima.engine.share_cache import SHARE_CACHE, CompiledShare
 from dejima.engine.steps.execution import SqlExecutor
 from dejima.engine.steps.row_rules import RejectCheck, compile_reject_checks, prepare_putback
+from dejima.engine.suspendable_shares import check_suspendable_shares
 from dejima.errors import ConfigurationError
 from dejima.model.changes import Row
 from dejima.model.values import COLLATIONS, InvalidValueError, RowCanonicalizer, get_collation_name
@@ -257,6 +258,7 @@ def compile_shares(
             if backend.origin_readers.intersection(split_words(check.statement.sql, backend.catalog.dialect))
         )
         executor.claims.view_plans.append((share.group, table.key, plan))
+    check_suspendable_shares(alliance, config, compiled.values(), backend.catalog)
     SHARE_CACHE.store_shares(config, member_catalog, compiled)
     return views, executor
 

@@ -17,7 +17,11 @@ MAX_LISTED_HOT_KEYS = 5
 def list_problems(peer: str, status: PeerStatus) -> Iterator[str]:
     """Yield one line per condition that stops some transactions, except for unreachable nodes."""
     if status.state != "ready":
-        yield f"{peer} is {status.state}: {status.fence_reason}".removesuffix(": ")
+        yield f"{peer} is {status.state}: {status.fence_reason or status.suspension}".removesuffix(": ")
+    if status.suspended_members:
+        yield f"{peer}: writes that need the suspended {', '.join(status.suspended_members)} are refused"
+    for member, obstacle in status.suspension_obstacles.items():
+        yield f"{peer}: {member}: {obstacle}"
     if status.database_problem:
         yield f"{peer}: the database takes no writes: {status.database_problem}"
     for node in status.nodes_with_database_problem:

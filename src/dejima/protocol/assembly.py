@@ -77,7 +77,8 @@ class PeerAssembly(AttemptHost):
         """The database must durably hold the commits up to `recovered.position`."""
         name = files.config.name
         roster, clock = Roster(name, files.alliance), Clock(now)
-        super().__init__(roster, clock, estimator, recovered.groups, recovered.position)
+        suspended_members = recovered.suspension.list_suspended_members()
+        super().__init__(roster, clock, estimator, recovered.groups, suspended_members, recovered.position)
         outbox, locks, jobs, history, runner = (
             self._outbox,
             self._locks,
@@ -122,6 +123,7 @@ class PeerAssembly(AttemptHost):
             transactions,
             self._digest_store,
             SessionPreparer(jobs),
+            recovered.suspension,
         )
         for revisions in recovered.prepared.values():
             attempts.restore_attempt(revisions)
@@ -154,7 +156,7 @@ class PeerAssembly(AttemptHost):
         speculator = Speculator(
             clock, outbox, fencing, locks, runner, tracker, attempts, transfer, chunk_trials
         )
-        large_trials = LargeTrials(roster, outbox, estimator, chunk_trials, speculator)
+        large_trials = LargeTrials(roster, outbox, estimator, chunk_trials, speculator, groups)
         self._resolver = Resolver(
             roster, clock, outbox, detector, fencing, consensus, order, transactions, attempts, delivery
         )
@@ -231,7 +233,9 @@ class PeerAssembly(AttemptHost):
             self._key_recovery,
             self._digest_store.get_start_time,
             self._digest_store.record_offer,
+            recovered.suspension,
         )
+        groups.suspension_listeners.append(self._router.clear_routes)
         self.reconfiguration.listeners.append(self._router.clear_routes)
         links.has_database_problem = lambda: (
             participant.refusal is not None and participant.refusal.code == "database_unavailable"

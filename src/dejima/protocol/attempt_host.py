@@ -60,6 +60,7 @@ class AttemptHost:
         clock: Clock,
         estimator: LockEstimator,
         group_records: dict[str, GroupRecord],
+        suspended_members: frozenset[str],
         position: int,
     ) -> None:
         self._roster = roster
@@ -72,7 +73,7 @@ class AttemptHost:
         self._runner = TrialRunner(clock, outbox, self._jobs, self._history, self._locks, estimator)
         self._links = LinkMonitor(roster, clock, outbox)
         self._detector = FailureDetector(roster, clock, outbox, self._links)
-        self._groups = Groups(roster, outbox, group_records)
+        self._groups = Groups(roster, outbox, group_records, suspended_members)
         self._view = WitnessView(roster, self._detector)
 
     def _assemble_roles(
@@ -99,7 +100,7 @@ class AttemptHost:
         )
         self._hot_keys = hot_keys = HotKeys(roster, clock)
         steps, round_grants = StepBuilder(roster, delegated_writes), RoundGrants(outbox)
-        trials = AttemptTrials(outbox, locks, runner, tracker, steps, self._absences, sequencer)
+        trials = AttemptTrials(outbox, locks, runner, tracker, steps, self._absences, groups, sequencer)
         self._ranges = ranges = ClaimedRanges(roster, clock, outbox, self._estimator, locks, runner, attempts)
         executor = Executor(
             roster,

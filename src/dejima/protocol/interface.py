@@ -118,7 +118,7 @@ class PeerStatus(Struct):
     """A snapshot for operators. It holds only what this member may know."""
 
     state: str
-    """"starting", "resynchronizing", "ready" or "fenced"."""
+    """"starting", "resynchronizing", "ready", "suspended" or "fenced"."""
     fence_reason: str
     position: int
     groups: dict[str, str]
@@ -152,6 +152,12 @@ class PeerStatus(Struct):
     """They have answered no ping for a second, but do not count as unreachable yet."""
     absent_members: dict[str, str] = {}
     """The rows of `dejima_absent_member`."""
+    suspension: str = ""
+    """Why this member is suspended and how far its catch-up has come, or ""."""
+    suspended_members: list[str] = []
+    """Among its neighbors. The controller lists all."""
+    suspension_obstacles: dict[str, str] = {}
+    """At the controller, by member, why a suspension or a resumption that is due has not committed."""
     unreleased_groups: dict[str, tuple[str, ...]] = {}
     """The evicted members of each dissolved group whose rows refuse the changes of other members."""
     pending_commits: list[PendingCommit] = []

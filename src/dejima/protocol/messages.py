@@ -19,6 +19,7 @@ from dejima.protocol.consensus.witness_messages import WitnessMessage
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.recovery_messages import RecoveryMessage
 from dejima.protocol.reservation_messages import ReservationMessage
+from dejima.protocol.suspension_messages import SuspensionMessage
 
 Hint = tuple[str, str, int]
 """A peer, and its digests of a shape to withhold and of the count of changed cells that ends the wait."""
@@ -353,7 +354,7 @@ class Stage(IntEnum):
     COPYING = 2
     """Joining, and replacing the rows of its view with the group's."""
     STARTED = 3
-    SUSPENDED = 4
+    STOPPED = 4
     """Its agreed view no longer compiles, so the group takes no writes until a switch."""
     LEFT = 5
 
@@ -394,6 +395,18 @@ class SwitchRequest(_Message, tag=31):
     parties: tuple[str, ...]
 
 
+class SuspensionRequest(_Message, tag=114):
+    """The controller asks for a vote on the switch that suspends or resumes `members`."""
+
+    header: Header
+    members: tuple[str, ...]
+    silent_members: tuple[str, ...]
+    """A party that gets an answer from one of these refuses."""
+    parties: tuple[str, ...]
+    epochs: dict[str, int]
+    """As they are after the switch."""
+
+
 class CopyRequest(_Message, tag=32):
     """Asks for the next chunk of a pass, and acknowledges the one before it."""
 
@@ -408,6 +421,10 @@ class CopyRequest(_Message, tag=32):
     """Rows that the sender has or has changed, and that may differ."""
     needs_key_history: bool = False
     """The pass ends with sequence 0, whose chunk has `key_history`."""
+
+
+class CatchUpRequest(CopyRequest, tag=115):
+    """Of a suspended member. The pass has only the keys that it has missed, so it needs no `digests`."""
 
 
 class CopyState(IntEnum):
@@ -525,11 +542,14 @@ Message = (
     | SwitchRequest
     | ReleaseRequest
     | ReleaseReply
+    | SuspensionRequest
     | CopyRequest
+    | CatchUpRequest
     | CopyChunk
     | VerifyRequest
     | VerifyReply
     | RecoveryMessage
     | ReservationMessage
+    | SuspensionMessage
     | WitnessMessage
 )

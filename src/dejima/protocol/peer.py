@@ -153,6 +153,7 @@ class Peer(PeerAssembly):
         if self._clock.now >= self._vouching.heartbeat_time:
             self._vouching.send_heartbeats()
             self._detector.ping_unprobed()
+            self.reconfiguration.suspensions.handle_heartbeat()
         if self._clock.run_timers():
             self._run_until_idle()
         while self._unlogged_prepared_ids and self._should_discard_unlogged():

@@ -7,7 +7,7 @@ from msgspec import Struct, msgpack
 from dejima.config.model import Group, Share
 from dejima.engine.commits.timelines import TimelineHistory
 from dejima.engine.interface import Commit
-from dejima.model.changes import LockSet
+from dejima.model.changes import LockSet, Row
 from dejima.protocol.consensus.witness_messages import CommitRecord, DecisionLog, PeerMark, Trim
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.messages import Stage
@@ -140,11 +140,49 @@ class Installed(_Record, tag=15):
     migration_digests: tuple[bytes, ...]
 
 
+CommitsByGroup = dict[str, list[tuple[int, AttemptId]]]
+"""The last (timestamp, attempt id) pairs of each group, oldest first."""
+
+
+class EpochsChanged(_Record, tag=25):
+    """Members are suspended or resumed. The highest epoch of each counts."""
+
+    epochs: dict[str, int]
+    last_commits: dict[str, CommitsByGroup] = {}
+    """By member that this peer's vote suspends, for the groups whose writes it will miss."""
+
+
+class MissedKeys(_Record, tag=26):
+    """Rows that may change without the suspended `member`. It precedes the first such `Prepared`."""
+
+    member: str
+    group: str
+    keys: list[tuple[str, Row]] | None
+    """None if there are too many to keep."""
+
+
+class NeighborsRegistered(_Record, tag=27):
+    """At the controller, the peers that must take part in a suspension of `member`. The latest one counts."""
+
+    member: str
+    version: int
+    neighbors: tuple[str, ...]
+
+
+class MaintenanceSet(_Record, tag=28):
+    """Whether this member's operator asks for its suspension. The latest one counts."""
+
+    is_enabled: bool
+
+
+SuspensionRecord = EpochsChanged | MissedKeys | NeighborsRegistered | MaintenanceSet
+
+
 class RecentCommitsSaved(_Record, tag=17):
     """The state of `RecentCommits`."""
 
     timestamp: int
-    by_group: dict[str, list[tuple[int, AttemptId]]]
+    by_group: CommitsByGroup
 
 
 class KeyDigestsSaved(_Record, tag=18):
@@ -247,6 +285,7 @@ Record = (
     | Released
     | GroupRecord
     | Installed
+    | SuspensionRecord
     | RecentCommitsSaved
     | KeyDigestsSaved
     | KeyDigestGaps
@@ -262,5 +301,5 @@ Record = (
 )
 
 
-def decode_configuration(commit: Commit) -> list[GroupRecord | Installed]:
-    return msgpack.decode(commit.configuration, type=list[GroupRecord | Installed])
+def decode_configuration(commit: Commit) -> list[GroupRecord | Installed | EpochsChanged]:
+    return msgpack.decode(commit.configuration, type=list[GroupRecord | Installed | EpochsChanged])

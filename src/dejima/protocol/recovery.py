@@ -10,16 +10,21 @@ from dejima.engine.interface import Commit
 from dejima.engine.keys.key_changes import list_client_results
 from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.membership.suspension.state import SuspensionState
 from dejima.protocol.records import (
     Acknowledged,
     Applied,
     Discarded,
+    EpochsChanged,
     GroupRecord,
     Identity,
     Installed,
     KeyDigestGaps,
     KeyDigestsSaved,
     LogHeader,
+    MaintenanceSet,
+    MissedKeys,
+    NeighborsRegistered,
     PeerCheckpoint,
     PendingResults,
     Prepared,
@@ -75,6 +80,7 @@ class RecoveredState:
     recent_commits: RecentCommits = field(default_factory=RecentCommits)
     key_digests: dict[str, KeyDigestsSaved] = field(default_factory=dict)
     key_digest_gaps: KeyDigestGaps = field(default_factory=KeyDigestGaps)
+    suspension: SuspensionState = field(default_factory=SuspensionState)
     is_log_stale: bool = False
     """The database holds commits that the log cannot account for."""
     is_vouched_by_mirror: bool = False
@@ -128,6 +134,8 @@ class RecoveredState:
                 self.installed = record
             case GroupRecord():
                 self.groups[record.group] = record
+            case EpochsChanged() | MissedKeys() | NeighborsRegistered() | MaintenanceSet():
+                self.suspension.add_record(record)
             case Identity():
                 self.identity = record
                 self.last_revision = max(self.last_revision, record.last_revision)

@@ -34,6 +34,11 @@ def create_unreachable_refusal(node: str) -> Refusal:
     return Refusal(Status.UNAVAILABLE, "peer_unreachable", f"peer {node} is unreachable", node)
 
 
+def create_suspension_refusal(member: str, subject: str = "the write") -> Refusal:
+    message = f"{subject} needs member {member}, which is suspended"
+    return Refusal(Status.UNAVAILABLE, "member_suspended", message, member)
+
+
 def create_conflict_refusal(peer: str) -> Refusal:
     message = "the transaction lost a conflict with another one; run it again"
     return Refusal(Status.OVERLOADED, "conflict", message, peer)

@@ -149,7 +149,7 @@ def _open_surviving_database(
     else:
         is_complete = not (state.identity.fence_reason or state.is_log_stale)
         kept_state = state if is_complete else kept_state
-        if is_complete and all(each.stage is not Stage.SUSPENDED for each in state.groups.values()):
+        if is_complete and all(each.stage is not Stage.STOPPED for each in state.groups.values()):
             raise DejimaError(
                 f"{launch.name} is not fenced, and resynchronizing would discard its log; "
                 "start it, and repeat this command only if `dejima status` reports it as fenced"

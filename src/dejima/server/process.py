@@ -109,7 +109,7 @@ class NodeProcess:
         """The level in the files may not have been published yet."""
         if isinstance(launch, PeerLaunch):
             groups = launch.alliance.get_groups(launch.name)
-            check_gated_keys(ALLIANCE_FILE_NAME, groups, self.identity.levels.level)
+            check_gated_keys(ALLIANCE_FILE_NAME, launch.alliance, groups, self.identity.levels.level)
         return lambda: None
 
     def _load_credentials(self, launch: Launch) -> Activation:

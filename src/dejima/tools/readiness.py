@@ -156,7 +156,7 @@ def _check_peer(name: str, status: PeerStatus | str) -> str:
             for group in status.mismatched_groups
         )
         raise ClusterError("\n".join(lines))
-    if status.state != "ready":
+    if status.state not in ("ready", "suspended"):  # A resumption may need an operator, or other nodes.
         return status.state
     return "; ".join(f"group {group}: {reason}" for group, reason in status.groups.items() if reason)
 

@@ -38,6 +38,11 @@ class Report(msgspec.Struct):
     def differences(self) -> list[str]:
         """One line per differing row, and per table that could not be compared. Empty means verified."""
         errors = [f"{table.table} is not verified: {table.error}" for table in self.tables if table.error]
+        errors += [
+            f"{table.table} is not verified at the suspended {', '.join(table.suspended_members)}"
+            for table in self.tables
+            if table.suspended_members
+        ]
         return [line for table in self.tables for line in table.differences] + errors
 
     @property

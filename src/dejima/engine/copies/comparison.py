@@ -32,6 +32,8 @@ class TableReport(Struct):
     differences: list[str] = []
     error: str = ""
     """Why the copies could not be compared."""
+    suspended_members: list[str] = []
+    """Their copies may be outdated, so they were not compared."""
 
 
 class TableComparison:

@@ -5,7 +5,7 @@ checksums agree have seen the same deltas, so their copies change identically.
 """
 
 from collections import Counter
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from dejima.engine.amendments.versions import EARLY_ROUND, has_amendment
@@ -134,6 +134,10 @@ class Cascade:
         entries = self._propagated_changes
         packed_count: int = self.is_packed and sum(change[1][0] for _, _, change in entries if not change[0])
         return len(entries) + packed_count // _PACKED_ROWS_PER_ROW
+
+    def list_propagated_changes(self) -> Collection[tuple[str, int, RowChange]]:
+        """Return the (group, step index, change) of all inputs and outputs. A change may be packed."""
+        return self._propagated_changes
 
     def list_row_keys(self) -> set[Row]:
         return {change[1] for _, _, change in self._propagated_changes}

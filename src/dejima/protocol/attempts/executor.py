@@ -27,6 +27,7 @@ from dejima.protocol.contention.ranges import ClaimedRanges
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.suspension.writes import find_suspension_refusal
 from dejima.protocol.messages import VoteType
 from dejima.protocol.refusals import (
     create_conflict_refusal,
@@ -243,6 +244,9 @@ class Executor:
         ):
             steps = [index for index in results if self._check_groups(results[index].changes) == refusal]
             failure = Failure(refusal, tuple(steps))
+        elif self._groups.suspended_members and (refusals := self._check_suspensions(participation, results)):
+            refusal = next(iter(refusals.values()))
+            failure = Failure(refusal, tuple(index for index in refusals if refusals[index] == refusal))
         elif participation.tickets and (invalid_steps := list_invalid_tickets(participation, results)):
             failure = Failure(create_transfer_refusal(self._roster.name), invalid_steps)
         elif participation.connection_id is not None and self._is_snapshot_stale(participation, run):
@@ -250,6 +254,13 @@ class Executor:
         if failure is not None:
             self._attempts.fail_attempt(participation, failure)
         return failure is None
+
+    def _check_suspensions(self, participation: ParticipantState, results: Results) -> dict[int, Refusal]:
+        batch = participation.header.batch
+        refusals = {
+            index: find_suspension_refusal(self._groups, batch, index, results[index]) for index in results
+        }
+        return {index: refusal for index, refusal in refusals.items() if refusal}
 
     def _is_snapshot_stale(self, participation: ParticipantState, run: TrialRun) -> bool:
         captured = participation.transactions[0].captured

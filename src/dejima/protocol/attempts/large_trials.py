@@ -15,7 +15,9 @@ from dejima.protocol.attempts.chunk_trials import ChunkTrials
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.pipeline import list_unapplied
 from dejima.protocol.attempts.speculation import Speculator
+from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.suspension.writes import list_group_locks
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.locks import PEER_LOCK
 from dejima.protocol.trial_runner import Evaluation, Wait
@@ -31,6 +33,7 @@ class LargeTrials:
     _estimator: LockEstimator
     _chunk_trials: ChunkTrials
     _speculator: Speculator
+    _groups: Groups
 
     def run_step(
         self, participation: ParticipantState, step: Step, expected_locks: LockSet
@@ -47,9 +50,12 @@ class LargeTrials:
             participation, self._estimator.estimate_read_locks(step.statements)
         )
         try:
-            return (yield from self._run_chunks(participation, step, expected_locks))
+            trial = yield from self._run_chunks(participation, step, expected_locks)
         except StepError as error:
             return Trial([Refused(error.build_refusal(self._roster.name))], {})
+        if group_locks := list_group_locks(self._groups, [step], trial):
+            yield from self._chunk_trials.acquire_locks(participation, group_locks)
+        return trial
 
     def _run_chunks(
         self, participation: ParticipantState, step: Step, expected_locks: LockSet

@@ -11,6 +11,7 @@ from dejima.protocol.attempts.prepared_sessions import PrepareCallback, SessionP
 from dejima.protocol.attempts.revision_drafts import RevisionDraft, build_commit
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.consensus.fencing import Fencing
+from dejima.protocol.membership.suspension.state import SuspensionState
 from dejima.protocol.messages import Confirm, Decision, Finished, Header
 from dejima.protocol.records import Discarded, Prepared
 from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
@@ -29,6 +30,7 @@ class LoggedAttemptTable(AttemptTable):
     _transactions: TransactionTable
     _digest_store: KeyDigestStore
     _preparer: SessionPreparer
+    _suspension: SuspensionState
 
     def restore_attempt(self, records: dict[int, Prepared]) -> None:
         """Take back the locks and proposals of an attempt that an earlier boot prepared."""
@@ -64,6 +66,8 @@ class LoggedAttemptTable(AttemptTable):
         )
         if draft.key_changes:
             commit.results.append(create_entry(proposal, commit.transaction_id, draft.key_changes))
+        for missed_keys in self._suspension.add_missed_keys(draft.missed_keys) if draft.missed_keys else ():
+            self._outbox.log(missed_keys)
         record = Prepared(
             attempt_id,
             self._fencing.create_identifier(),

@@ -17,6 +17,7 @@ from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.suspension.writes import collect_missed_keys
 from dejima.protocol.messages import (
     Batch,
     Blocking,
@@ -81,7 +82,7 @@ class Participant:
         is_acceptable = group.accepts_delta(delta)
         if not is_acceptable and self._groups.defer_delta(sender, delta):
             return
-        refusal = None if is_acceptable else self._groups.create_refusal(delta.group)
+        refusal = None if is_acceptable else self._groups.create_refusal(delta.group, sender)
         attempt_id = (header.coordinator, header.number)
         participation = self._attempts.participations.get(attempt_id)
         if participation is None:
@@ -172,8 +173,13 @@ class Participant:
         if vote_type is VoteType.YES and participation.revision is None:
             links = self._links
             may_lead = participation.header.round_trip_ms or links.slow_nodes or links.own_round_trip_ms
+            missed_keys = None
+            if self._groups.suspended_members:
+                missed_keys = collect_missed_keys(
+                    self._groups, participation.cascade.list_propagated_changes()
+                )
             self._attempts.prepare_revision(
-                participation, self._compute_lead(participation) if may_lead else 0.0
+                participation, self._compute_lead(participation) if may_lead else 0.0, missed_keys
             )
             if participation.phase is not Phase.PREPARED:
                 return  # A worker gets the revision, and then votes, once the sequencer has made it durable.

@@ -9,6 +9,7 @@ from dejima.engine.keys.key_changes import KeyChanges, list_key_changes
 from dejima.model.transactions import Outcome, Status
 from dejima.protocol.attempts.participant_state import Execution, ParticipantState
 from dejima.protocol.identifiers import AttemptId, format_attempt_id
+from dejima.protocol.membership.suspension.state import MissedKeysByGroup
 from dejima.protocol.transactions.results import StoredResult
 from dejima.protocol.transactions.transaction import Transaction
 
@@ -23,6 +24,7 @@ class RevisionDraft(msgspec.Struct, array_like=True, gc=False):
     lead_seconds: float
     min_proposal: int = 0
     key_digests: dict[str, bytes] | None = None
+    missed_keys: MissedKeysByGroup | None = None
 
 
 def create_draft(

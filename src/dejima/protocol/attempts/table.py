@@ -11,6 +11,7 @@ from dejima.protocol.attempts.revision_drafts import RevisionDraft, create_draft
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.suspension.state import MissedKeysByGroup
 from dejima.protocol.messages import Header
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
@@ -107,11 +108,14 @@ class AttemptTable(ABC):
     @abstractmethod
     def _discard_revisions(self, participation: ParticipantState) -> None: ...
 
-    def prepare_revision(self, participation: ParticipantState, lead_seconds: float) -> None:
+    def prepare_revision(
+        self, participation: ParticipantState, lead_seconds: float, missed_keys: MissedKeysByGroup | None
+    ) -> None:
         """Log the current execution. The vote must wait until the record is durable."""
         execution = participation.execution
         assert execution is not None
         draft, outcomes = create_draft(participation, execution, lead_seconds)
+        draft.missed_keys = missed_keys
         if participation.revisions or participation.predecessors:
             draft.min_proposal = self.get_min_proposal(participation)
         self._save_draft(participation, draft, outcomes)

@@ -11,6 +11,8 @@ from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.steps import StepBuilder, Steps
 from dejima.protocol.membership.absence import AbsenceTracker
+from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.suspension.writes import list_group_locks
 from dejima.protocol.membership.tracking import Tracker
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.apply_queue import ViewChanges
@@ -58,6 +60,7 @@ class AttemptTrials:
     """None in a worker, which runs only while the tracker is disabled."""
     _steps: StepBuilder
     _absences: AbsenceTracker
+    _groups: Groups
     _sequencer: RemoteSequencer | None
     """None in the main process."""
 
@@ -121,6 +124,8 @@ class AttemptTrials:
         if trial.skippable_keys or self._absences.has_table_readers:
             self._absences.record_trial(participation, request.steps, trial)
         results = self._steps.collect_results(participation, steps, trial)
+        if self._groups.lock_keys:
+            trial.locks.update(list_group_locks(self._groups, request.steps, trial))
         is_stale = self._runner.is_stale(participation, trial, skipped_locks)
         if skipped_locks:
             unapplied = pipeline.list_unapplied(predecessors)

@@ -48,6 +48,7 @@ class Vouching:
         self._recovered_attempts.update((self._roster.name, number) for number in recovered.unreleased)
         self._is_vouched_by_mirror = recovered.is_vouched_by_mirror
         self._was_ever_vouched = bool(recovered.identity.position_key)
+        self._suspension = recovered.suspension
         self._replies: dict[str, VouchReply] = {}
         self._awaited_attempts: set[AttemptId] | None = None
         """Once the mirror or the neighbors have vouched, the attempts that may have been acknowledged."""
@@ -85,10 +86,17 @@ class Vouching:
         reply = VouchReply(
             request.nonce,
             self._neighbor_positions.get(sender, b""),
-            [list(self._fencing.recent_commits.by_group[name]) for name in groups],
+            [self._list_recent_commits(name, sender) for name in groups],
             [number for coordinator, number in attempt_ids if coordinator == sender],
         )
         self._outbox.send(sender, reply)
+
+    def _list_recent_commits(self, group: str, member: str) -> list[tuple[int, AttemptId]]:
+        """Omit those that `member` has missed, because it is suspended."""
+        definition = self._groups.records[group].definition
+        if self._suspension.is_suspended(member) and definition.select_suspendable_tables(member):
+            return self._suspension.get_last_commits(member).get(group, [])
+        return list(self._fencing.recent_commits.by_group[group])
 
     def handle_reply(self, sender: str, reply: VouchReply) -> None:
         if reply.nonce == self._fencing.nonce and self._fencing.verify_position(sender, reply.position):
@@ -126,7 +134,7 @@ class Vouching:
                 self._outbox.send(min(neighbors), heartbeat)
 
     def _list_neighbors(self) -> set[str]:
-        members = {member for state in self._groups.states.values() for member in state.others}
+        members = {member for state in self._groups.states.values() for member in state.neighbors}
         return self._roster.listed_peers & members
 
     def _ask_neighbors(self) -> None:

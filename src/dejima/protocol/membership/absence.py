@@ -75,8 +75,10 @@ class AbsenceTracker:
         self.has_table_readers = False
         self._absences: dict[str, _Absence] = {}
         self._neighbors: set[str] = set()
-        self._evicted_members: set[str] = set()
+        self._lasting_reasons: dict[str, str] = {}
+        """Of the evicted and the suspended members, which no answer makes present."""
         self._groups.listeners.append(self._handle_reconfiguration)
+        self._groups.suspension_listeners.append(self._handle_reconfiguration)
         self._clock.add_timer(self._handle_tick, self._has_recovering_member)
 
     def record_trial(self, participation: ParticipantState, steps: Sequence[Step], trial: Trial) -> None:
@@ -173,7 +175,7 @@ class AbsenceTracker:
     def _has_recovering_member(self) -> bool:
         """The detector notices the return of an unprobed member, and an evicted one does not return."""
         return bool(
-            self._absences and self._absences.keys() - self._detector.unprobed - self._evicted_members
+            self._absences and self._absences.keys() - self._detector.unprobed - self._lasting_reasons.keys()
         )
 
     def _handle_tick(self) -> None:
@@ -185,7 +187,7 @@ class AbsenceTracker:
         for member, reason in reasons.items():
             self._set_reason(member, reason)
         for member, absence in list(self._absences.items()):
-            if member in reasons or member in detector.unprobed or member in self._evicted_members:
+            if member in reasons or member in detector.unprobed or member in self._lasting_reasons:
                 absence.end_tick = tick + absence.recovery_ticks
                 if tick % _PROBE_INTERVAL_TICKS == 0 and reasons.get(member) == "database_unavailable":
                     detector.probe_node(member)
@@ -198,11 +200,12 @@ class AbsenceTracker:
 
     def _handle_reconfiguration(self) -> None:
         self.has_table_readers = self._table.is_read_by_rules = self._estimator.reads_absent_members()
-        self._neighbors = set(self._list_members(self._groups.states))
-        evicted_members = self._list_evicted_members()
-        for member in self._evicted_members - evicted_members:
+        self._neighbors = {member for state in self._groups.states.values() for member in state.neighbors}
+        reasons = dict.fromkeys(sorted(self._neighbors & self._groups.suspended_members), "suspended")
+        reasons |= dict.fromkeys(sorted(self._list_evicted_members()), "evicted")
+        for member in self._lasting_reasons.keys() - reasons.keys():
             self._absences.pop(member, None)
-        self._evicted_members = evicted_members
+        self._lasting_reasons = reasons
         self._update_skipped_rows()
         self._update_table()
 
@@ -227,4 +230,4 @@ class AbsenceTracker:
             for member, absence in self._absences.items()
             if absence.reason and member in self._neighbors
         }
-        self._table.set_rows(reasons | dict.fromkeys(sorted(self._evicted_members), "evicted"))
+        self._table.set_rows(reasons | self._lasting_reasons)

@@ -261,6 +261,8 @@ class CopyReceiver:
         self.writer = writer
         self.source = source
         self.queue = KeyQueue(copy)
+        self.tables: Container[str] = copy.tables
+        """Those whose rows it takes from `source`."""
         self.chunk: CopyChunk | None = None
         """The answer to the latest request."""
         self.were_digests_equal = False
@@ -280,6 +282,7 @@ class CopyReceiver:
         if self.chunk is None and (sender, chunk.session, chunk.sequence) == expected:
             self.chunk, self._is_chunk_added = chunk, False
             if chunk.sequence == 0 and chunk.state is CopyState.RUNNING:
+                chunk.ranges = {name: each for name, each in chunk.ranges.items() if name in self.tables}
                 self.were_digests_equal = not chunk.ranges
                 self.is_caught_up = self._request.needs_key_history
                 self.queue.add_ranges(self._scans, {} if self.is_caught_up else chunk.ranges)
@@ -296,7 +299,7 @@ class CopyReceiver:
             return False
         if not self._is_chunk_added:
             self._is_chunk_added = True
-            self.writer.add_chunk(chunk, queue.copy.tables)
+            self.writer.add_chunk(chunk, self.tables)
             self._buffered_byte_count += len(msgpack.encode(chunk.rows)) if self._is_buffering else 0
             if chunk.rows and chunk.state is CopyState.RUNNING:  # The source reads while this member writes.
                 self._send_request(replace(request, sequence=request.sequence + 1, digests={}, keys=[]))

@@ -1,7 +1,7 @@
 """Sends a joining or resynchronizing member the current state of every row in which it may differ."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec import msgpack
@@ -28,7 +28,7 @@ _MAX_CHUNK_BYTES = 1 << 20
 
 
 @dataclass(slots=True)
-class _Session:
+class CopySession:
     request: CopyRequest
     start_tick: int
     contact_tick: int
@@ -41,6 +41,8 @@ class _Session:
     rows: list[tuple[str, Row, Row | None]] | None = None
     """Read for the next chunk."""
     history_scan: Scan[KeyHistory] | None = None
+    ranges: dict[str, KeyRanges] = field(default_factory=dict)
+    """Where the copies may differ, whatever their digests."""
 
 
 class CopySource:
@@ -66,7 +68,7 @@ class CopySource:
         self._attempts = attempts
         self._find_copy = find_copy
         self._get_history_start_time = get_history_start_time
-        self.sessions: dict[tuple[str, int], _Session] = {}
+        self.sessions: dict[tuple[str, int], CopySession] = {}
 
     def list_copies(self) -> list[TrackedCopy]:
         return [session.queue.copy for session in self.sessions.values() if session.queue]
@@ -74,7 +76,7 @@ class CopySource:
     def handle_request(self, sender: str, request: CopyRequest) -> None:
         session, tick = self.sessions.get((sender, request.session)), self._clock.tick
         if session is None and request.sequence == 0:
-            self.sessions[sender, request.session] = _Session(request, tick, tick)
+            self.sessions[sender, request.session] = CopySession(request, tick, tick)
         elif session is None:
             self._end_session(sender, request, CopyState.EXPIRED)
         elif request.sequence > session.request.sequence and session.queue is not None:
@@ -87,9 +89,9 @@ class CopySource:
             if session.chunk is not None and request.sequence == session.request.sequence:
                 self._outbox.send(sender, session.chunk)
 
-    def end_sessions(self, group: str) -> None:
+    def end_sessions(self, group: str = "", member: str = "") -> None:
         for (sender, _), session in list(self.sessions.items()):
-            if session.request.group == group:
+            if session.request.group == group or sender == member:
                 self._end_session(sender, session.request, CopyState.EXPIRED)
 
     def answer_requests(self, switch: AttemptId | None) -> None:
@@ -98,30 +100,43 @@ class CopySource:
             if is_abandoned or (session.queue is not None and session.queue.has_failed):
                 self._end_session(sender, session.request, CopyState.EXPIRED)
             elif session.chunk is None and (queue := session.queue or self._open_queue(sender, session)):
-                session.chunk = self._read_chunk(session, queue)
+                session.chunk = self._read_chunk(session, queue, switch)
                 if session.chunk is not None:
                     session.chunk.switch, session.chunk.timestamp = switch, self._order.released_timestamp
                     self._outbox.send(sender, session.chunk)
 
-    def _open_queue(self, sender: str, session: _Session) -> KeyQueue | None:
+    def _open_queue(self, sender: str, session: CopySession) -> KeyQueue | None:
         """First outwait the attempts that had begun here, which a resynchronizing member may have lost."""
         if any(entry.start_tick <= session.start_tick for entry in self._attempts.participations.values()):
             return None
+        session.queue = self._create_queue(sender, session)
+        if session.queue is None and (sender, session.request.session) in self.sessions:
+            self._end_session(sender, session.request, CopyState.EXPIRED)
+        return session.queue
+
+    def _create_queue(self, sender: str, session: CopySession) -> KeyQueue | None:
+        if sender in self._groups.suspended_members:
+            return None  # Writes continue without it, so its copy would not be of one moment.
         if (copy := self._find_copy(sender, session.request)) is None:
             is_member = self._groups.has_member(session.request.group, sender)
             self._end_session(
                 sender, session.request, CopyState.MISMATCHED if is_member else CopyState.DECLINED
             )
             return None
-        session.queue = KeyQueue(copy)
-        return session.queue
+        return KeyQueue(copy)
 
-    def _read_chunk(self, session: _Session, queue: KeyQueue) -> CopyChunk | None:
+    def _is_drained(self, queue: KeyQueue, switch: AttemptId | None) -> bool:
+        return queue.is_drained()
+
+    def _read_chunk(
+        self, session: CopySession, queue: KeyQueue, switch: AttemptId | None
+    ) -> CopyChunk | None:
         request = session.request
         chunk = CopyChunk(request.group, request.session, request.sequence, CopyState.RUNNING)
         if queue.copy.digests is None or session.is_reading:
             return None
         if request.sequence == 0:
+            chunk.ranges = session.ranges.copy()
             for table, digests in queue.copy.digests.items():
                 if residues := list_different_residues(digests, request.digests.get(table, {})):
                     chunk.ranges[table] = KeyRanges(SUBRANGE_COUNT, frozenset(residues))
@@ -139,11 +154,11 @@ class CopySource:
             self._jobs.run_procedure(self._read_rows(session, queue, keys))
             return None
         chunk.rows, session.rows = session.rows or [], None
-        if queue.is_drained():
+        if self._is_drained(queue, switch):
             chunk.state = CopyState.DRAINED
-        return chunk if chunk.rows or queue.is_drained() else None
+        return chunk if chunk.rows or chunk.state is CopyState.DRAINED else None
 
-    def _read_key_history(self, session: _Session, queue: KeyQueue) -> KeyHistory | None:
+    def _read_key_history(self, session: CopySession, queue: KeyQueue) -> KeyHistory | None:
         if session.history_scan is None:
             tables = queue.copy.tables.items()
             indexes = {name: list(map(list(table.columns).index, table.key)) for name, table in tables}
@@ -155,7 +170,7 @@ class CopySource:
             queue.has_read_error = True
             return None
 
-    def _read_rows(self, session: _Session, queue: KeyQueue, keys: list[TableKey]) -> Procedure[None]:
+    def _read_rows(self, session: CopySession, queue: KeyQueue, keys: list[TableKey]) -> Procedure[None]:
         rows: list[Row | None] | None = yield ReadSharedRows(queue.copy.view, keys)
         queue.has_read_error |= rows is None
         chunk_rows = [(table, key, row) for (table, key), row in zip(keys, rows or (), strict=False)]

@@ -249,7 +249,7 @@ class Installer:
         if isinstance(result, ConfigurationError) and isinstance(
             (yield InstallShares(*plan.describe_records(records, compiled))), ConfigurationError
         ):
-            records = plan.suspend_changed_groups(records, files)
+            records = plan.stop_changed_groups(records, files)
             result = yield InstallShares(*plan.combine_shares(records, compiled))
         if isinstance(result, ConfigurationError):
             raise result

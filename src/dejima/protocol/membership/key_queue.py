@@ -28,12 +28,11 @@ class KeyQueue:
         return self.has_read_error or self.copy.large_commit_count != self._large_commit_count
 
     def add_ranges(self, scans: ScanRunner, ranges: dict[str, KeyRanges]) -> None:
-        digests = self.copy.digests
-        if ranges and (digests is None or any(digests.values())):
+        if ranges and self.copy.may_have_rows():
             self._scan = scans.start_scan(partial(list_keys, self.copy.view, self.copy.tables, ranges))
 
-    def is_drained(self) -> bool:
-        return self._scan is None and not self.keys
+    def is_drained(self, max_key_count: int = 0) -> bool:
+        return self._scan is None and len(self.keys) <= max_key_count
 
     def take_keys(self, max_count: int) -> list[TableKey]:
         if self._scan is not None and len(self.keys) < max_count:

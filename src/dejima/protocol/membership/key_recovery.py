@@ -54,7 +54,8 @@ class KeyRecovery:
             return False
         if replies:
             has_lost_digests = any(reply.has_lost_digests for reply in replies)
-            cause = "one has lost its log too" if has_lost_digests else "its earlier partners have left"
+            cause = "its earlier partners have left or were suspended"
+            cause = "one has lost its log too" if has_lost_digests else cause
             self._fencing.fence_peer(
                 f"resynchronization failed: no member of group {group} has all digests of this peer's "
                 f"idempotency keys, because {cause}; repeat it with --lost-secret"

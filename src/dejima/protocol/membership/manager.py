@@ -1,6 +1,6 @@
 """Brings the configuration in effect in line with a member's files. Without a difference it is inactive."""
 
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Mapping
 from functools import partial
 from random import Random
 from typing import Any
@@ -24,7 +24,7 @@ from dejima.protocol.membership.copy_receiver import Receivers, RowWriter
 from dejima.protocol.membership.copy_source import CopySource
 from dejima.protocol.membership.evicted_rows import EvictedRows
 from dejima.protocol.membership.eviction import Evictions
-from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.groups import Groups, compute_fingerprint
 from dejima.protocol.membership.installation import InstallationRequest, Installer
 from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.negotiation import Negotiator
@@ -32,12 +32,14 @@ from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.progress import describe_progress
 from dejima.protocol.membership.resynchronization import Resynchronizer
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.membership.switch import Switches
+from dejima.protocol.membership.suspension.manager import Suspensions
+from dejima.protocol.membership.suspension.state import SuspensionState
+from dejima.protocol.membership.switch import SwitchAttempts, Switches
 from dejima.protocol.membership.tracking import TrackedCopy, Tracker
 from dejima.protocol.membership.withdrawal import Withdrawals
 from dejima.protocol.messages import CopyRequest, Stage, SummaryRequest, SwitchRequest
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.records import GroupRecord, Installed, Record, decode_configuration
+from dejima.protocol.records import EpochsChanged, GroupRecord, Installed, Record, decode_configuration
 from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
 from dejima.protocol.sequencer.history import CommitHistory
 from dejima.protocol.sequencer.locks import LockTable
@@ -77,6 +79,7 @@ class Reconfiguration:
         key_recovery: KeyRecovery,
         get_history_start_time: Callable[[str], float],
         record_offer: Callable[[str, messages.GroupOffer], None],
+        suspension: SuspensionState,
     ) -> None:
         self._record_offer = record_offer
         self._roster = roster
@@ -106,8 +109,40 @@ class Reconfiguration:
         self._source = CopySource(
             clock, outbox, jobs, scans, groups, order, attempts, self._find_copy, get_history_start_time
         )
+        switch_attempts = SwitchAttempts(roster, clock, outbox, fencing, attempts, participant, coordinator)
+        self.suspensions = Suspensions(
+            roster,
+            clock,
+            outbox,
+            random,
+            jobs,
+            history,
+            runner,
+            tracker,
+            detector,
+            fencing,
+            groups,
+            locks,
+            order,
+            apply_queue,
+            attempts,
+            participant,
+            switch_attempts,
+            suspension,
+            self._activate,
+        )
         self._switches = switches = Switches(
-            roster, clock, outbox, fencing, groups, locks, attempts, participant, coordinator, receivers
+            roster,
+            clock,
+            outbox,
+            switch_attempts,
+            groups,
+            locks,
+            attempts,
+            participant,
+            coordinator,
+            receivers,
+            self.suspensions.member.find_obstacle,
         )
         self._negotiator = Negotiator(
             roster,
@@ -138,9 +173,11 @@ class Reconfiguration:
             receivers,
             key_recovery,
             jobs,
+            suspension,
         )
+        self.suspensions.epochs.listeners.append(self._handle_epochs)
         apply_queue.observer = self
-        self.proposals = self._negotiator.proposals
+        self.proposals = self.suspensions.member.proposals = self._negotiator.proposals
         self._withdrawals = Withdrawals(groups, self.proposals, self._installer.get_uninstalled_start_files)
         self._evicted_rows = EvictedRows(roster.name, groups, scans)
         tracker.find_refusal = self._find_refusal
@@ -150,6 +187,15 @@ class Reconfiguration:
         self.is_active = True
         """Whether `advance_changes` has anything to do."""
         self._clock.add_timer(self._handle_tick, lambda: self.is_active)
+
+    def _activate(self) -> None:
+        self.is_active = True
+
+    def _handle_epochs(self, epochs: Mapping[str, int]) -> None:
+        for member in epochs:
+            self._source.end_sessions(member=member)
+        if self._fencing.is_resynchronizing:
+            self.resynchronizer.restart_round()
 
     def _find_refusal(self, step: Step, result: StepResult) -> Refusal | None:
         """Check after the trial, because a copy can begin while an admitted write waits."""
@@ -213,13 +259,13 @@ class Reconfiguration:
                 self._groups.set_record(record)
 
     def record_comparison(self, name: str, *, are_copies_equal: bool) -> None:
-        """Suspend the group `name` if its copies differ, and otherwise repeat the switch that resumes it."""
+        """Stop the group `name` if its copies differ, and otherwise repeat the switch that resumes it."""
         self._groups.unverified.discard(name)
         self._groups.set_record(self.records[name])
         stage, proposal = self.records[name].stage, self.proposals.get(name)
         if stage is Stage.STARTED and not are_copies_equal:
-            self._groups.set_stage(name, Stage.SUSPENDED)
-        elif not (stage is Stage.SUSPENDED and are_copies_equal and proposal and proposal.is_refused()):
+            self._groups.set_stage(name, Stage.STOPPED)
+        elif not (stage is Stage.STOPPED and are_copies_equal and proposal and proposal.is_refused()):
             return
         self._negotiator.restart_proposal(name)
         self.is_active = True
@@ -236,7 +282,7 @@ class Reconfiguration:
             self._installer.activate_request(self._installer.pending)
 
     def create_checkpoint(self) -> list[Record]:
-        return [*self._groups.records.values(), self._installer.record]
+        return [*self._groups.records.values(), self._installer.record, *self.suspensions.create_checkpoint()]
 
     def create_handlers(self) -> dict[type, _Handler]:
         return {
@@ -246,6 +292,7 @@ class Reconfiguration:
             messages.CopyChunk: self._handle_chunk,
             messages.ReleaseRequest: self._wrap_handler(self._evictions.handle_request),
             messages.ReleaseReply: self._evictions.handle_reply,
+            **self.suspensions.create_handlers(),
         }
 
     def _wrap_handler(self, handler: _Handler) -> _Handler:
@@ -275,6 +322,7 @@ class Reconfiguration:
     def _handle_chunk(self, sender: str, chunk: messages.CopyChunk) -> None:
         self._groups.get_common_group(chunk.group, sender)
         self._receivers.handle_chunk(sender, chunk)
+        self.suspensions.handle_chunk(sender, chunk)
 
     def _handle_tick(self) -> None:
         if self._clock.tick % _RELEASE_INTERVAL_TICKS == 0 and self._fencing.is_current:
@@ -289,7 +337,7 @@ class Reconfiguration:
         if self._jobs.is_reopening():
             return
         if fencing.is_resynchronizing:
-            if fencing.is_approved:
+            if fencing.is_approved and self.suspensions.recovery.fetch_epochs():
                 tracker.advance_scans()
                 if self.resynchronizer.advance_repair():
                     self._restart_proposals()
@@ -302,11 +350,13 @@ class Reconfiguration:
         self._switches.advance_switches(self.proposals)
         if not self._runner.is_paused:
             self._source.answer_requests(self._switches.find_lock_holder())
+        is_suspension_active = self.suspensions.advance_switches()
         self._resume_deltas()
         copies = [proposal.copy for proposal in self.proposals.values() if proposal.copy]
         tracker.retain_copies(copies + self._source.list_copies())
         self.is_active = bool(
             self.proposals
+            or is_suspension_active
             or self._switches.running
             or self._source.sessions
             or self._installer.pending
@@ -333,12 +383,14 @@ class Reconfiguration:
         for entry in entries if self._tracker.is_enabled else ():
             if entry.commit.configuration:
                 yield from self._apply_configuration(entry.commit)
-            else:
+            if entry.commit.operations or not entry.commit.configuration:
                 self._tracker.add_commit(entry, position)
 
     def _apply_configuration(self, commit: Commit) -> Procedure[None]:
         groups = self._groups
         for record in decode_configuration(commit):
+            if isinstance(record, EpochsChanged):
+                self.suspensions.apply_switch(record)
             if not isinstance(record, GroupRecord):
                 continue
             name, previous = record.group, groups.states.get(record.group)
@@ -368,9 +420,13 @@ class Reconfiguration:
                 else None
             )
         state = self._groups.states.get(request.group)
-        if state is None or state.fingerprint != request.fingerprint:
+        if state is None:
             return None
         record = self._groups.records[request.group]
+        # A comparison is valid only among members that agree on who is suspended.
+        suspended_members = state.suspended_members if isinstance(request, SummaryRequest) else ()
+        if request.fingerprint != compute_fingerprint(record.definition, suspended_members):
+            return None
         is_shared = sender in record.definition.members and record.stage not in (Stage.JOINING, Stage.COPYING)
         return request.group if is_shared else None
 
@@ -383,7 +439,7 @@ class Reconfiguration:
     def add_progress(self, status: PeerStatus) -> PeerStatus:
         installer, status.unreleased_groups = self._installer, self._evicted_rows.members_by_group.copy()
         for name in self._groups.states:
-            members = ", ".join(self._negotiator.list_suspended_members(name))
+            members = ", ".join(self._negotiator.list_stopping_members(name))
             status.groups[name] = members and f"it is stopped at {members}, whose status gives the cause"
             if name in self._groups.unverified:
                 status.groups[name] = (
@@ -404,4 +460,4 @@ class Reconfiguration:
             if name in self._groups.unstarted:
                 status.groups[name] = status.changes[name]
                 status.mismatched_groups += refused
-        return status
+        return self.suspensions.add_status(status)

@@ -49,7 +49,7 @@ class Negotiator:
         self.proposals: dict[str, Proposal] = {}
         self._finished_nonces: RecentMap[int, float] = RecentMap(4096)
         """Until when the late offers of each finished proposal must not start another scan."""
-        self._suspension_times: dict[tuple[str, str], float] = {}
+        self._stop_times: dict[tuple[str, str], float] = {}
         """By group and member, when that member last reported that it has stopped the group."""
         self.repairable_groups: Container[str] = ()
 
@@ -75,14 +75,14 @@ class Negotiator:
         if self._groups.records[name].stage is Stage.INITIAL:
             self._groups.set_stage(name, Stage.JOINING)
 
-    def list_suspended_members(self, name: str) -> list[str]:
+    def list_stopping_members(self, name: str) -> list[str]:
         """Return the other members that have stopped group `name`."""
         min_time = self._clock.now - _OFFER_LIFETIME_TICKS * TICK_SECONDS
-        times = self._suspension_times
+        times = self._stop_times
         return sorted(member for group, member in times if group == name and times[group, member] > min_time)
 
     def finish_proposal(self, name: str) -> None:
-        self._suspension_times = {key: time for key, time in self._suspension_times.items() if key[0] != name}
+        self._stop_times = {key: time for key, time in self._stop_times.items() if key[0] != name}
         if name in self.proposals:
             for nonce in self.proposals[name].collect_nonces().values():
                 self._finished_nonces.put(nonce, self._clock.now + _OFFER_LIFETIME_TICKS * TICK_SECONDS)
@@ -94,8 +94,8 @@ class Negotiator:
             expiry_time = self._finished_nonces.get(offer.nonce) or 0.0  # An idle peer counts no ticks.
             if not offer.is_requested or self._clock.now < expiry_time:
                 return
-        if offer.stage is Stage.SUSPENDED and self._groups.has_member(name, sender):
-            self._suspension_times[name, sender] = self._clock.now
+        if offer.stage is Stage.STOPPED and self._groups.has_member(name, sender):
+            self._stop_times[name, sender] = self._clock.now
         if name not in self.proposals:
             if not self._answer_offer(sender, offer):
                 return
@@ -193,7 +193,7 @@ class Negotiator:
             # A party that has not answered may have started the group with this peer as a member.
             if len(matching) == len(offers) or any(offer.stage in MEMBER_STAGES for offer in matching):
                 is_member = any(offer.is_receiver_member for offer in matching)
-                stage = Stage.SUSPENDED if is_member else Stage.JOINING
+                stage = Stage.STOPPED if is_member else Stage.JOINING
                 self._groups.set_stage(name, stage)
                 own = replace(own, stage=stage, checksum=None)
                 del self._groups.expected[name]
@@ -213,7 +213,8 @@ class Negotiator:
             own.is_partial = own.stage is Stage.COPYING or bool(
                 self._groups.records.get(name, proposal.target).copied_tables
             )
-        own.is_ready = digests is not None and leader is not None and not proposal.is_omitted
+        proposal.obstacle = self._switches.find_obstacle(proposal)
+        own.is_ready = not (digests is None or leader is None or proposal.is_omitted or proposal.obstacle)
         if (
             own.is_ready
             and own.takes_rows

@@ -121,15 +121,15 @@ def _may_continue_copy(record: GroupRecord, target: GroupRecord) -> bool:
     return has_same_views(record, target) and old_tables <= new_tables
 
 
-def suspend_changed_groups(records: dict[str, GroupRecord], files: Files) -> dict[str, GroupRecord]:
+def stop_changed_groups(records: dict[str, GroupRecord], files: Files) -> dict[str, GroupRecord]:
     """Return `records` with the views of `files`, for a schema on which the agreed ones do not compile."""
-    suspended = records.copy()
+    stopped = records.copy()
     for name, record in records.items():
         target = files.create_target(name, record)
         if not has_same_views(record, target) and target.stage is Stage.STARTED:
             definition = replace(record.definition, tables=target.definition.tables)
-            suspended[name] = replace(target, stage=Stage.SUSPENDED, definition=definition)
-    return suspended
+            stopped[name] = replace(target, stage=Stage.STOPPED, definition=definition)
+    return stopped
 
 
 def combine_shares(records: dict[str, GroupRecord], files: Files) -> Files:

@@ -30,6 +30,8 @@ def describe_progress(proposal: "Proposal", receiver: "CopyReceiver | None") -> 
         return f"waiting to compare shared tables with {', '.join(missing) if hub == proposal.peer else hub}"
     if missing:
         return f"waiting for {', '.join(missing)} to install the same definition"
+    if proposal.obstacle:
+        return proposal.obstacle
     if receiver is not None and not receiver.is_caught_up:
         return f"copying from {receiver.source}: {receiver.writer.written_count} rows"
     if busy := [party for party in proposal.parties if not proposal.offers[party].is_ready]:
@@ -51,7 +53,7 @@ def _describe_refusal(proposal: "Proposal", receiver: "CopyReceiver | None") -> 
     if proposal.differences is None:
         return "locating the differences between the copies"
     lines = [
-        "the copies differ" if offer.stage in (Stage.INITIAL, Stage.SUSPENDED) else "the copies would differ",
+        "the copies differ" if offer.stage in (Stage.INITIAL, Stage.STOPPED) else "the copies would differ",
         *proposal.differences,
     ]
     if receiver is not None and receiver.writer.refused_keys:
@@ -61,6 +63,6 @@ def _describe_refusal(proposal: "Proposal", receiver: "CopyReceiver | None") -> 
         lines.append("to repair rows through the running peers, run `dejima reconfigure` before and after")
     if offer.stage is Stage.JOINING and not offer.takes_rows:
         lines.append("to replace this member's rows with the group's, set replace_rows = true in its shares")
-    if offer.stage is Stage.SUSPENDED:
+    if offer.stage is Stage.STOPPED:
         lines.append("undo the change or resynchronize the member that made it, and run `dejima reconfigure`")
     return "\n  ".join(lines)

@@ -28,6 +28,8 @@ class Proposal:
     """How many rows each finished pass of the copy could not write."""
     refused_nonces: dict[str, int] = field(default_factory=dict)
     """At the leader, the proposals among which a switch found different copies."""
+    obstacle: str = ""
+    """Why this member waits for a suspension to end, or for the controller of suspensions."""
     differences: list[str] | None = None
     """The driver sets this after a refusal."""
 

@@ -4,6 +4,7 @@ The witnesses first void every revision of the peer that they have not accepted.
 cannot change, except by attempts that its neighbours already know, so a copy read after those is final.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -20,11 +21,12 @@ from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.base_rows import BaseRows
 from dejima.protocol.membership.copy_receiver import CopyReceiver, Receivers
-from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.groups import Groups, compute_fingerprint
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.key_updates import KeyUpdates
 from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.suspension.state import SuspensionState
 from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
 from dejima.protocol.messages import CopyChunk, CopyState, Stage
 from dejima.protocol.outbox import Outbox
@@ -88,6 +90,7 @@ class Resynchronizer:
     _receivers: Receivers
     _key_recovery: KeyRecovery
     _jobs: JobQueue
+    _suspension: SuspensionState
 
     def __post_init__(self) -> None:
         self._remaining_groups: list[str] | None = None
@@ -99,6 +102,8 @@ class Resynchronizer:
         """Of each round."""
         self._refusal = ""
         self._sources: set[str] = set()
+        self._outdated_groups: set[str] = set()
+        """Those whose suspended source has sent its rows of suspendable tables, which may be outdated."""
         self._phase = _Phase.PLANNING
         self._key_updates: dict[str, KeyUpdates] = {}
         self.save_rows: Callable[[Operations], None] = lambda _: None
@@ -122,7 +127,7 @@ class Resynchronizer:
         if self._consensus.instances or self._apply_queue.queue:
             return False
         if self._remaining_groups is None:
-            self._remaining_groups = self._list_groups()
+            self._remaining_groups = sorted(self._list_groups(), key=self._get_copy_epoch, reverse=True)
         if self._remaining_groups:
             self._copy_group(self._remaining_groups)
             return False
@@ -151,6 +156,27 @@ class Resynchronizer:
             fencing.fence_peer(f"resynchronization failed: {cause}; restore a newer backup and repeat it")
         self._difference_counts.append(0)
         return False
+
+    def restart_round(self) -> None:
+        """The groups may have changed without this peer, because it was suspended."""
+        for name in list(self._receivers.by_group):
+            self._receivers.stop_copy(name)
+        self._remaining_groups, self._difference_counts = None, [0]
+
+    def _get_copy_epoch(self, name: str) -> float:
+        """Return until when the best source of group `name` has its writes. Later rows replace earlier."""
+        state, epochs = self._groups.states[name], self._suspension.epochs
+        if state.others or not state.suspended_members:
+            return math.inf
+        return max(epochs[member] for member in state.suspended_members)
+
+    def _select_tables(self, name: str, source: str) -> set[str]:
+        """A suspended `source` supplies its suspendable tables once, and only to an older database."""
+        definition = self._groups.records[name].definition
+        is_newer = self._fencing.last_commit_time * 1e6 < self._suspension.epochs.get(source, 0)
+        if not self._suspension.is_suspended(source) or (is_newer and name not in self._outdated_groups):
+            return set(definition.tables)
+        return definition.tables.keys() - definition.select_suspendable_tables(source)
 
     def _store_missing_entries(self) -> None:
         for plan in self._key_updates.values():
@@ -184,14 +210,14 @@ class Resynchronizer:
 
         Unless one of those has all digests of a group, its unreachable members are needed too.
         """
-        members = {member for name in self._list_groups() for member in self._groups.states[name].others}
+        members = {member for name in self._list_groups() for member in self._groups.states[name].neighbors}
         for neighbor in sorted(self._roster.listed_peers & members):
             is_needed = neighbor in self._sources or not self._detector.is_unreachable(neighbor)
             if is_needed and not self._key_recovery.fetch_digests(neighbor):
                 self._detector.probe_node(neighbor)
                 return False
         for name in self._list_groups():
-            others = sorted(self._roster.listed_peers & set(self._groups.states[name].others))
+            others = sorted(self._roster.listed_peers & set(self._groups.states[name].neighbors))
             if not self._key_recovery.check_group(name, others):
                 for neighbor in others:
                     if not self._key_recovery.fetch_digests(neighbor):
@@ -209,7 +235,7 @@ class Resynchronizer:
     def _copy_group(self, remaining_groups: list[str]) -> None:
         name = remaining_groups[-1]
         state, receiver = self._groups.states[name], self._receivers.by_group.get(name)
-        sources = [member for member in state.others if member in self._roster.listed_peers]
+        sources = [member for member in state.neighbors if member in self._roster.listed_peers]
         sources = [member for member in sources if member not in self._declining_members]
         if not sources:
             # This peer had not been admitted yet, or all other members are evicted.
@@ -233,6 +259,8 @@ class Resynchronizer:
             self._end_pass(remaining_groups.pop(), receiver)
             self._difference_counts[-1] += not receiver.were_digests_equal
             self._sources.add(receiver.source)
+            if self._phase is _Phase.COMPLETING and self._suspension.is_suspended(receiver.source):
+                self._outdated_groups.add(name)
             self._declining_members.clear()
         elif receiver.has_ended() or self._is_better_source(name, source, receiver.source):
             self._end_pass(name, receiver)
@@ -245,11 +273,12 @@ class Resynchronizer:
 
     def _start_pass(self, copy: TrackedCopy, source: str) -> None:
         name, is_planning = copy.view, self._phase is _Phase.PLANNING
-        fingerprint = self._groups.states[name].fingerprint
+        fingerprint = compute_fingerprint(self._groups.records[name].definition)
         self._receivers.start_copy(
             name, fingerprint, copy, source, is_proposed=False, needs_key_history=is_planning
         )
         receiver = self._receivers.by_group[name]
+        receiver.tables = self._select_tables(name, source)
         if self._phase is _Phase.COMPARING:
             receiver.writer.record_differences = self._base_rows.record_differences
         elif not is_planning:
@@ -278,11 +307,13 @@ class Resynchronizer:
             self._end_pass(name, receiver)
         return plan.is_planned
 
-    def _rank_source(self, name: str, member: str) -> tuple[bool, bool]:
+    def _rank_source(self, name: str, member: str) -> tuple[float, ...]:
         """Without `matches_keys`, the plan waits for a member that may have the whole key history."""
         is_unreachable = self._detector.is_unreachable(member)
         is_late = self._phase is _Phase.PLANNING and (name, member) in self._late_members
-        return (is_unreachable, is_late) if self._fencing.matches_keys else (is_late, is_unreachable)
+        epoch = self._suspension.epochs[member] if self._suspension.is_suspended(member) else math.inf
+        rank = (is_unreachable, is_late) if self._fencing.matches_keys else (is_late, is_unreachable)
+        return -epoch, *rank
 
     def _is_better_source(self, name: str, candidate: str, current: str) -> bool:
         if current not in self._roster.listed_peers:

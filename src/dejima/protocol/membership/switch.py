@@ -4,6 +4,7 @@ Each party takes its peer lock, which outwaits every transaction that has execut
 the checksum of its proposed copy. The coordinator commits, as always, only if all checksums of a label agree.
 """
 
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from msgspec import msgpack
@@ -22,8 +23,9 @@ from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.labels import format_label
 from dejima.protocol.membership.proposal import Proposal
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Stage, SwitchRequest
+from dejima.protocol.messages import Header, Message, Stage, SwitchRequest
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.recent import RecentMap
 from dejima.protocol.records import GroupRecord, decode_configuration
 from dejima.protocol.sequencer.locks import LockTable
 
@@ -43,7 +45,6 @@ class _Switch:
     attempt: CoordinatorState | None = None
     """At the coordinator."""
     nonces: dict[str, int] | None = None
-    send_tick: int = 0
 
     @property
     def copy_label(self) -> str:
@@ -51,27 +52,82 @@ class _Switch:
 
 
 @dataclass(eq=False)
-class Switches(BatchPolicy):
+class SwitchAttempts:
+    """What the switches of groups and of suspensions have in common: attempts with named parties."""
+
     _roster: Roster
     _clock: Clock
     _outbox: Outbox
     _fencing: Fencing
+    _attempts: AttemptTable
+    _participant: Participant
+    _coordinator: Coordinator
+
+    def __post_init__(self) -> None:
+        self._send_ticks: RecentMap[int, int] = RecentMap(256)
+        """By attempt number."""
+
+    def start_attempt(self, policy: BatchPolicy) -> CoordinatorState:
+        attempt = self._coordinator.create_attempt([], _PRIORITY, policy)
+        self._coordinator.publish_attempt(attempt.participation)
+        return attempt
+
+    def join_attempt(self, sender: str, header: Header) -> ParticipantState | None:
+        """Return None for a repeated request."""
+        attempt_id = (sender, header.number)
+        is_known = attempt_id in self._attempts.participations or self._attempts.finished.get(attempt_id)
+        if is_known or header.coordinator != sender:
+            return None
+        return self._participant.join_attempt(header, {})
+
+    def add_checksum(
+        self, participation: ParticipantState, name: str, members: Iterable[str], checksum: int = 0
+    ) -> None:
+        """Make the commit need the same `checksum` from each of `members`."""
+        self._roster.group_labels[f"{name}.switch"] = format_label(name, members)
+        participation.cascade.checksums[f"{name}.switch"] = checksum
+
+    def announce_parties(self, participation: ParticipantState, name: str, parties: Iterable[str]) -> None:
+        self.add_checksum(participation, name, parties)
+        if not self.is_enlisted(participation):
+            self._fencing.enlist(self._roster.alliance.peers[participation.header.coordinator], lambda: None)
+        self._participant.send_vote(participation, is_overdue=True)
+
+    def is_enlisted(self, participation: ParticipantState) -> bool:
+        return self._roster.alliance.peers[participation.header.coordinator] in self._fencing.enlisted_sets
+
+    def request_votes(
+        self, attempt: CoordinatorState, parties: Iterable[str], create_request: Callable[[str], Message]
+    ) -> None:
+        """Send each of `parties` that has not voted its request, if that is due."""
+        number = attempt.participation.header.number
+        if number in self._coordinator.collecting and self._clock.tick >= (self._send_ticks.get(number) or 0):
+            self._send_ticks.put(number, self._clock.tick + _RESEND_TICKS)
+            for party in parties:
+                if party != self._roster.name and party not in attempt.votes:
+                    self._outbox.send(party, create_request(party))
+
+
+@dataclass(eq=False)
+class Switches(BatchPolicy):
+    _roster: Roster
+    _clock: Clock
+    _outbox: Outbox
+    _switch_attempts: SwitchAttempts
     _groups: Groups
     _locks: LockTable
     _attempts: AttemptTable
     _participant: Participant
     _coordinator: Coordinator
     _receivers: Receivers
+    find_obstacle: Callable[[Proposal], str]
 
     def __post_init__(self) -> None:
         self.running: dict[AttemptId, _Switch] = {}
         for prepared in self._attempts.list_prepared():
-            if prepared.commit.configuration:
-                participation, [target] = (
-                    self._attempts.participations[prepared.attempt_id],
-                    decode_configuration(prepared.commit),
-                )
-                assert isinstance(target, GroupRecord)
+            [target] = decode_configuration(prepared.commit) if prepared.commit.configuration else [None]
+            if isinstance(target, GroupRecord):
+                participation = self._attempts.participations[prepared.attempt_id]
                 self.running[prepared.attempt_id], self._groups.expected[target.group] = (
                     _Switch(participation, target),
                     target,
@@ -85,17 +141,13 @@ class Switches(BatchPolicy):
         return next((key for key, switch in self.running.items() if switch.participation.held_locks), None)
 
     def start_switch(self, proposal: Proposal) -> None:
-        attempt = self._coordinator.create_attempt([], _PRIORITY, self)
-        self._coordinator.publish_attempt(attempt.participation)
+        attempt = self._switch_attempts.start_attempt(self)
         switch = self._join_switch(attempt.participation, proposal, proposal.parties)
         switch.attempt, switch.nonces = attempt, proposal.collect_nonces()
 
     def handle_request(self, sender: str, request: SwitchRequest, proposal: Proposal | None) -> None:
-        attempt_id = (sender, request.header.number)
-        is_known = attempt_id in self._attempts.participations or self._attempts.finished.get(attempt_id)
-        if is_known or request.header.coordinator != sender:
+        if (participation := self._switch_attempts.join_attempt(sender, request.header)) is None:
             return
-        participation = self._participant.join_attempt(request.header, {})
         if (
             proposal is not None
             and proposal.offer.is_ready
@@ -111,12 +163,8 @@ class Switches(BatchPolicy):
     def _join_switch(
         self, participation: ParticipantState, proposal: Proposal, parties: tuple[str, ...]
     ) -> _Switch:
-        self._add_checksum(participation, format_label(f"{proposal.target.group}.parties", parties), 0)
-        witness_set = self._roster.alliance.peers[participation.header.coordinator]
-        if witness_set not in self._fencing.enlisted_sets:
-            self._fencing.enlist(witness_set, lambda: None)
         switch = self.running[participation.attempt_id] = _Switch(participation, proposal.target, proposal)
-        self._participant.send_vote(participation, is_overdue=True)
+        self._switch_attempts.announce_parties(participation, f"{proposal.target.group}.parties", parties)
         return switch
 
     def advance_switches(self, proposals: dict[str, Proposal]) -> None:
@@ -134,16 +182,19 @@ class Switches(BatchPolicy):
     def _update_verdict(self, switch: _Switch, proposal: Proposal, is_still_proposed: bool) -> None:
         participation, copy = switch.participation, proposal.copy
         receiver = self._receivers.by_group.get(switch.target.group)
-        witness_set = self._roster.alliance.peers[participation.header.coordinator]
-        if not is_still_proposed or (copy and copy.digests is None) or (receiver and receiver.has_ended()):
+        has_lost_copy = (copy and copy.digests is None) or (receiver and receiver.has_ended())
+        if not is_still_proposed or has_lost_copy or self.find_obstacle(proposal):
             self._attempts.fail_attempt(participation, Failure())
         elif (
-            witness_set in self._fencing.enlisted_sets
+            self._switch_attempts.is_enlisted(participation)
             and self._locks.acquire_peer_lock(participation)
             and (receiver is None or receiver.advance_copy(participation.attempt_id))
         ):
             if copy is not None:
-                self._add_checksum(participation, switch.copy_label, copy.compute_checksum() or 0)
+                target, checksum = switch.target, copy.compute_checksum() or 0
+                self._switch_attempts.add_checksum(
+                    participation, target.group, target.definition.members, checksum
+                )
             execution = Execution({}, [], configuration=msgpack.encode([switch.target]))
             if proposal.offer.stage in (Stage.JOINING, Stage.COPYING):
                 baseline_id = format_baseline_id(switch.target.group)
@@ -151,21 +202,14 @@ class Switches(BatchPolicy):
             self._attempts.record_execution(participation, execution)
             self._groups.expected[switch.target.group] = switch.target
 
-    def _add_checksum(self, participation: ParticipantState, label: str, checksum: int) -> None:
-        self._roster.group_labels[label], participation.cascade.checksums[label] = label, checksum
-
     def _collect_votes(self, switch: _Switch, attempt: CoordinatorState, proposal: Proposal) -> None:
         if len({vote.checksums.get(switch.copy_label) for vote in attempt.votes.values()} - {None}) > 1:
             proposal.refused_nonces = switch.nonces or {}
             self._coordinator.abort_attempt(attempt, Interrupted())
-        elif self._clock.tick >= switch.send_tick:
-            switch.send_tick = self._clock.tick + _RESEND_TICKS
+        else:
             header, offer = attempt.participation.header, proposal.offer
-            for party in proposal.parties:
-                if party != self._roster.name and party not in attempt.votes:
-                    self._outbox.send(
-                        party, SwitchRequest(header, offer.group, offer.fingerprint, proposal.parties)
-                    )
+            request = SwitchRequest(header, offer.group, offer.fingerprint, proposal.parties)
+            self._switch_attempts.request_votes(attempt, proposal.parties, lambda _: request)
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
         self._outbox.counters["switches"] += 1

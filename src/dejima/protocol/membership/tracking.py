@@ -77,6 +77,9 @@ class TrackedCopy:
         """The snapshot of the scan may include commits whose apply the peer had not yet seen finish."""
         self._unscanned: list[tuple[int, list[RowChange]]] = []
 
+    def may_have_rows(self) -> bool:
+        return self.digests is None or any(self.digests.values())
+
     def compute_checksum(self) -> int | None:
         if self.digests is None:
             return None
@@ -118,6 +121,21 @@ class TrackedCopy:
         self.summaries = {}
 
 
+class FollowedCopy(TrackedCopy):
+    """Only feeds its key queues, so it needs no scan."""
+
+    def __init__(self, view: str, tables: dict[str, SharedTable]) -> None:
+        super().__init__(view, tables)
+        self.digests = {}
+
+    def may_have_rows(self) -> bool:
+        return True
+
+    def discard_digests(self) -> None:
+        """A commit has changed unknown keys."""
+        self.large_commit_count += 1
+
+
 class SharedScan:
     """One scan for several copies, so that the database can read a base table once for all its views."""
 
@@ -152,6 +170,7 @@ class Tracker:
         self._groups = groups
         self.scans = scans
         self._copies: dict[str, TrackedCopy] = {}
+        self.followed_copies: list[TrackedCopy] = []
         self.is_enabled = True
         self.find_refusal: Callable[[Step, StepResult], Refusal | None] = lambda *_: None
 
@@ -218,7 +237,7 @@ class Tracker:
             if not step.is_probe:
                 for view, changes in result.get_net_changes().items():
                     view_changes.setdefault(view, []).extend(filterfalse(is_key_update_marker, changes))
-            visible = self._select_changes(result.changes, Stage.STARTED, Stage.INITIAL, Stage.SUSPENDED)
+            visible = self._select_changes(result.changes, Stage.STARTED, Stage.INITIAL, Stage.STOPPED)
             for view in () if is_copy else list(filter(self._is_reserved, result.changes)):
                 if not _is_relayed(step, result.get_net_changes(), view, visible):
                     visible = visible | {view: result.changes[view]}
@@ -247,7 +266,7 @@ class Tracker:
     def add_commit(self, entry: QueuedCommit, position: int) -> None:
         """Follow an applied commit of rows, whose database transaction ended at `position`."""
         commit = entry.commit
-        for copy in self._copies.values():
+        for copy in (*self._copies.values(), *self.followed_copies):
             if commit.chunks or (commit.operations and entry.view_changes is None):
                 copy.discard_digests()  # It is large, or its trial ran before tracking began.
                 copy.large_commit_count += bool(commit.chunks)

@@ -1,7 +1,7 @@
 """Keeps the key digests of neighbors' writes, in numbered blocks that expire as stored results do."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 from functools import partial
 from hashlib import blake2b
@@ -45,6 +45,7 @@ class KeyDigestStore:
         self.read_retention_time: Callable[[], float] = lambda: self._clock.wall_time
         """The clock by which stored results expire, and with them the gaps in the digests."""
         self._groups.listeners.append(self._record_joins)
+        self._groups.suspension_listeners.append(self._record_joins)
 
     def add_digests(self, digests_by_origin: dict[str, bytes]) -> None:
         """Keep the digests of a commit whose `Applied` record has just been logged."""
@@ -77,25 +78,39 @@ class KeyDigestStore:
 
     def _record_joins(self) -> None:
         gaps, records, retention_time = self._gaps, self._groups.records, self.read_retention_time()
+        missed_groups = self._list_missed_groups()
         self._set_gaps(
             replace(
                 gaps,
                 join_times=self._update_join_times(gaps.join_times, self._clock.wall_time),
                 earlier_members={
                     name: members
-                    for name, members in gaps.earlier_members.items()
+                    for name, members in (gaps.earlier_members | missed_groups).items()
                     if name not in records or records[name].stage is not Stage.LEFT
                 },
-                retention_join_times=self._update_join_times(gaps.retention_join_times, retention_time),
+                retention_join_times=self._update_join_times(
+                    gaps.retention_join_times, retention_time, missed_groups
+                ),
                 retention_loss_time=gaps.retention_loss_time or (retention_time if gaps.loss_time else 0.0),
             )
         )
 
-    def _update_join_times(self, join_times: dict[str, float], now: float) -> dict[str, float]:
+    def _list_missed_groups(self) -> dict[str, tuple[str, ...]]:
+        """Return the other members of each group whose writes this peer misses, because it is suspended."""
+        name, records = self._roster.name, self._groups.records
+        return {
+            group: state.neighbors
+            for group, state in self._groups.states.items()
+            if name in state.suspended_members and records[group].definition.select_suspendable_tables(name)
+        }
+
+    def _update_join_times(
+        self, join_times: dict[str, float], now: float, missed_groups: Container[str] = ()
+    ) -> dict[str, float]:
         """Return `join_times` with infinity for each running join, and `now` for each that has ended."""
         join_times = dict(join_times)
         for name, record in self._groups.records.items():
-            if record.stage in (Stage.JOINING, Stage.COPYING):
+            if record.stage in (Stage.JOINING, Stage.COPYING) or name in missed_groups:
                 join_times[name] = math.inf
             elif join_times.get(name) == math.inf:
                 join_times[name] = now

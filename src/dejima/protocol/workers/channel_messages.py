@@ -138,6 +138,7 @@ class Start(_Message, tag=20):
     protocol_level: int
     boot: int
     groups: dict[str, GroupRecord]
+    suspended_members: frozenset[str]
 
 
 class Stop(_Message, tag=21):

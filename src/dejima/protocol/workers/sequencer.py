@@ -188,6 +188,7 @@ class Sequencer:
             roster.protocol_level,
             self._fencing.boot,
             self._groups.records.copy(),
+            self._groups.suspended_members,
         )
         worker.notices += (start, channel.AbsentMembers(self._absent_members.stored_reasons))
         worker.notices += (channel.Forwarded(*each) for each in self._view.stamps.items())

@@ -9,6 +9,8 @@ from contextlib import suppress
 from time import monotonic
 from typing import Any
 
+from msgspec.structs import replace
+
 from dejima.config.model import Group
 from dejima.engine.copies.comparison import TableComparison, TableReport
 from dejima.engine.copies.range_digests import RangeSummary
@@ -30,11 +32,24 @@ class Verification:
         groups: dict[str, Group],
         barrier: SnapshotBarrier,
         schedule_poll: Callable[[], None],
+        suspended_members: frozenset[str],
         *,
         is_proposed: bool,
         is_background: bool,
     ) -> None:
-        self._groups = groups
+        """`suspended_members` take no part, and each member checks that it knows the same ones."""
+        self._suspended_members = {
+            name: sorted(suspended_members.intersection(group.members)) for name, group in groups.items()
+        }
+        self._fingerprints = {
+            name: compute_fingerprint(group, self._suspended_members[name]) for name, group in groups.items()
+        }
+        self._groups = groups = {
+            name: replace(
+                group, members=tuple(each for each in group.members if each not in suspended_members)
+            )
+            for name, group in groups.items()
+        }
         self._group_names: dict[str, list[str]] = defaultdict(list)
         """By member."""
         for name, group in groups.items():
@@ -76,6 +91,7 @@ class Verification:
         for (name, _), comparison in comparisons.items():
             errors = (self._describe_error(name, member) for member in self._groups[name].members)
             comparison.report.error = "; ".join(filter(None, errors))
+            comparison.report.suspended_members = self._suspended_members[name]
             reports[name].append(comparison.report)
         return reports
 
@@ -86,7 +102,7 @@ class Verification:
 
     def _describe_error(self, group: str, member: str) -> str:
         if (group, member) in self._mismatches:
-            return f"{member} has another definition of the group in effect"
+            return f"{member} has another definition of the group or other suspensions in effect"
         return self._errors.get(member, "")
 
     def handle_reply(self, sender: str, reply: VerifyReply) -> None:
@@ -123,7 +139,7 @@ class Verification:
         for (name, table), comparison in comparisons.items():
             if comparison.ranges:
                 group, summaries[name, table] = self._groups[name], {}
-                fingerprint = compute_fingerprint(group)
+                fingerprint = self._fingerprints[name]
                 for member in group.members:
                     requests[member].append(
                         SummaryRequest(name, fingerprint, self._is_proposed, table, comparison.ranges)

@@ -106,7 +106,7 @@ class CopyMonitor:
         comparisons = [
             self._compare_group(name, record.definition)
             for name, record in self._reconfiguration.records.items()
-            if record.stage in (Stage.STARTED, Stage.SUSPENDED)
+            if record.stage in (Stage.STARTED, Stage.STOPPED)
             and (version != self._version or min(record.definition.members) == self._name)
         ]
         if all(await asyncio.gather(*comparisons)):
@@ -125,6 +125,8 @@ class CopyMonitor:
 
     async def _compare_group(self, name: str, group: Group) -> bool:
         """Stop or resume the group `name` as its copies require. Return False if they are still unknown."""
+        if self._reconfiguration.suspensions.epochs.state.is_suspended(self._name):
+            return False
         is_background = name not in self._unverified_groups
         reports = await self._service.verify_groups({name: group}, is_background=is_background)
         tables = [report.table for report in reports if report.differences]
@@ -135,4 +137,4 @@ class CopyMonitor:
         self._unverified_groups.discard(name)
         self._reconfiguration.record_comparison(name, are_copies_equal=not tables)
         self._driver.schedule_poll()
-        return True
+        return all(len(report.suspended_members) < len(group.members) - 1 for report in reports)

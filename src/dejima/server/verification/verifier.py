@@ -20,6 +20,7 @@ class Verifier:
     def __init__(self, launch: PeerLaunch, database: ManagedDatabase, peer: Peer, driver: Driver) -> None:
         self._barrier = barrier = peer.barrier
         self._proposals = peer.reconfiguration.proposals
+        self._suspension = peer.reconfiguration.suspensions.epochs.state
         self._tasks: dict[Proposal, asyncio.Task[None]] = {}
         self._driver = driver
         self._barrier_lock = asyncio.Lock()
@@ -52,6 +53,7 @@ class Verifier:
                     {name: groups[name] for name in names},
                     self._barrier,
                     self._driver.schedule_poll,
+                    frozenset() if is_proposed else self._suspension.list_suspended_members(),
                     is_proposed=is_proposed,
                     is_background=is_background,
                 )

@@ -1,0 +1,1 @@
+"""Suspends absent members from the tables that permit it, and resumes them (model/suspension.pml)."""

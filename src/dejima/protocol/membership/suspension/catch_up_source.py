@@ -1,0 +1,43 @@
+"""Sends a suspended member the current rows of the keys that it has missed."""
+
+from dejima.engine.copies.range_digests import KeyRanges
+from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.membership.copy_source import CopySession, CopySource
+from dejima.protocol.membership.groups import compute_fingerprint
+from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, KeyQueue
+from dejima.protocol.membership.suspension.state import SuspensionState
+from dejima.protocol.membership.tracking import FollowedCopy
+from dejima.protocol.messages import CopyRequest
+
+
+class CatchUpSource(CopySource):
+    """It scans a table only if it does not know the missed keys."""
+
+    state: SuspensionState
+
+    def _create_queue(self, sender: str, session: CopySession) -> KeyQueue | None:
+        group = session.request.group
+        if not self._may_send_rows(sender, session.request):
+            return None
+        tables = self._groups.records[group].definition.select_suspendable_tables(sender)
+        queue = KeyQueue(FollowedCopy(group, tables))
+        if (missed_keys := self.state.get_missed_keys(sender, group)) is None:
+            self._outbox.counters["catch_up_scans"] += 1
+            session.ranges = dict.fromkeys(tables, KeyRanges())
+        else:
+            queue.keys.update(missed_keys)
+        return queue
+
+    def _may_send_rows(self, sender: str, request: CopyRequest) -> bool:
+        state = self._groups.states.get(request.group)
+        return (
+            state is not None
+            and state.is_started
+            and state.stores_missed_keys
+            and sender in state.suspended_members
+            and request.fingerprint == compute_fingerprint(self._groups.records[request.group].definition)
+        )
+
+    def _is_drained(self, queue: KeyQueue, switch: AttemptId | None) -> bool:
+        """Until a switch stops the writes, a hot row changes again during each read."""
+        return queue.is_drained(0 if switch else CHUNK_ROW_COUNT)
