@@ -48,6 +48,7 @@ class PrimaryTransport(Transport):
 
     async def start(self, listen_address: str | None, receiver: Receiver) -> None:
         self._receiver, self._greeting = receiver, Origin(self._primary.epoch).extend_greeting(NODE_GREETING)
+        self.direct.epoch = self._primary.epoch
         self._unannounced_nodes = self._alliance.addresses.keys() - {self._identity.name}
         for route in self._routes.values():
             route.next_connect_time = 0.0

@@ -15,6 +15,7 @@ from dejima.protocol.interface import ProtocolViolationError
 
 NODE_GREETING = b"dejima-node"
 MIRROR_GREETING = b"dejima-mirror"
+DIRECT_GREETING = b"dejima-direct"
 CAPABILITIES_PREFIX = b"\n"
 """A frame that starts with it repeats the capabilities after a raise. No message starts with an integer."""
 MAX_FRAME_BYTES = 256 << 20

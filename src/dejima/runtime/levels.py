@@ -158,3 +158,15 @@ class LevelState:
                 except OSError as error:
                     raise ProtocolViolationError(f"cannot write {self._file}: {error.strerror}") from error
             self._stored = self._current = level
+
+
+class FollowingLevelState(LevelState):
+    """That of a worker. Only its peer's main process adopts and stores a higher level."""
+
+    def set_level(self, level: int, signed_order: bytes) -> None:
+        is_raised, self._current = level > self.level, _StoredLevel(level, signed_order)
+        for listener in list(self.listeners) if is_raised else ():
+            listener()
+
+    def handle_greeting(self, sender: str, remote: Capabilities) -> None:
+        self._check_greeting(sender, remote)

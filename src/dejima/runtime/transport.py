@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import socket
 import time
 from collections import deque
 from collections.abc import Callable
@@ -14,6 +15,13 @@ from dejima.config.model import FAILOVER_TIMEOUT_SECONDS, Alliance
 from dejima.config.publication import PUBLISHER_NAME
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.runtime.connection import MAX_SEND_BUFFER_BYTES, Connection
+from dejima.runtime.direct_connections import (
+    MAX_RESENT_FRAME_BYTES,
+    MAX_RESENT_FRAME_COUNT,
+    DirectConnections,
+    PreambleReader,
+    SlotFunction,
+)
 from dejima.runtime.framing import MAX_FRAME_BYTES, NODE_GREETING, Origin, check_greeting, decode_payload
 from dejima.runtime.gossip import GOSSIP_PREFIX, Gossip
 from dejima.runtime.sockets import open_stream, start_listener
@@ -23,8 +31,6 @@ MIN_CONNECT_INTERVAL_SECONDS = 0.05
 MIN_SEARCH_INTERVAL_SECONDS = 1.0
 """Each search for a primary costs its standbys a handshake."""
 MAX_CONNECTIONS_PER_NODE = 4
-MAX_RESENT_FRAME_COUNT = 256
-MAX_RESENT_FRAME_BYTES = 16 << 10
 _RESERVE_SUFFIX = "/reserve"
 
 logger = logging.getLogger(__name__)
@@ -68,6 +74,7 @@ class Transport:
         identity: TlsIdentity,
         decode_messages: Callable[[bytes], list[Any]],
         origin: Origin | None = None,
+        get_slot: SlotFunction = lambda *_: None,
     ) -> None:
         self._greeting = origin.extend_greeting(NODE_GREETING) if origin else NODE_GREETING
         self._listener: asyncio.Server | None = None
@@ -79,17 +86,25 @@ class Transport:
         self._encode_messages = msgpack.Encoder().encode
         self._routes: dict[str, _Route] = {}
         self._is_closed = False
+        self.direct = DirectConnections(
+            alliance, identity, get_slot, decode_messages, self._deliver_messages, self._send_frame
+        )
+        self.pass_socket: Callable[[int, socket.socket], None] = self.direct.adopt_socket
+        """Gives an accepted direct connection to the process that owns its slot."""
+        self.on_epoch_raised: Callable[[], None] = lambda: None
 
     async def start(self, listen_address: str | None, receiver: Receiver) -> None:
         self._receiver = receiver
         if listen_address is not None:
-            self._listener = await start_listener(
-                lambda: Connection(self, self._identity, self._greeting), listen_address
-            )
+            self._listener = await start_listener(self._accept_connection, listen_address)
+
+    def _accept_connection(self) -> asyncio.Protocol:
+        return PreambleReader(Connection(self, self._identity, self._greeting), self.pass_socket)
 
     def reload_alliance(self, alliance: Alliance) -> None:
         """Use the addresses of `alliance`, and close the connections with nodes that have moved."""
         previous, self._alliance = self._alliance, alliance
+        self.direct.reload_alliance(alliance)
         for node, route in self._routes.items():
             if alliance.list_addresses(node) != previous.list_addresses(node):
                 for connection in route.connections.copy():
@@ -97,6 +112,7 @@ class Transport:
 
     def close(self) -> None:
         self._is_closed = True
+        self.direct.close()
         if self._listener is not None:
             self._listener.close()
         for route in self._routes.values():
@@ -106,7 +122,13 @@ class Transport:
                 connection.abort()
 
     def send_messages(self, node: str, messages: list[Any]) -> None:
-        """Send `messages` in one frame, without calling the receiver. They may be lost."""
+        """Send `messages` in one frame per connection, without calling the receiver. They may be lost."""
+        if node in self.direct.tables:
+            self.direct.send_messages(node, messages)
+        else:
+            self._send_frame(node, messages)
+
+    def _send_frame(self, node: str, messages: list[Any]) -> None:
         payload = self._encode_messages(messages)
         if len(payload) > MAX_FRAME_BYTES:
             self._split_frame(node, messages)
@@ -137,6 +159,8 @@ class Transport:
                 self._receiver.handle_failover(connection.node)
             route.epoch = connection.origin.epoch
             route.queued_payloads[:0] = route.sent_payloads
+            self.direct.raise_node_epoch(connection.node, route.epoch)
+            self.on_epoch_raised()
             for older_connection in route.connections.copy():
                 older_connection.abort()
         route.connections.append(connection)
@@ -199,7 +223,7 @@ class Transport:
             logger.error("message_too_large", extra={"remote": node, "max_frame_bytes": MAX_FRAME_BYTES})
             return
         for message in messages:
-            self.send_messages(node, [message])
+            self._send_frame(node, [message])
 
     def connect_node(self, node: str) -> None:
         """Try every address of `node`. Only its primary accepts, and a new one connects by itself."""
