@@ -16,7 +16,7 @@ def test_job_that_two_workers_have_lost_runs_in_the_peer():
     database.adapter.requests.may_be_copy.return_value = False
 
     def create_failing_link(jobs):
-        def send_job(job, _steps, _stripe_owner, on_result):
+        def send_job(job, _steps, on_result):
             receivers.append(link)
             link.running_jobs[1] = job, on_result
             jobs.remove_link(link)

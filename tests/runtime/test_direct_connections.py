@@ -5,7 +5,7 @@ import asyncio
 from msgspec import msgpack, structs
 
 from dejima.runtime import direct_connections
-from dejima.runtime.direct_connections import MAX_CONNECTIONS_PER_NODE, SLOT_COUNT, DirectConnections
+from dejima.runtime.direct_connections import MAIN_SLOT, MAX_CONNECTIONS_PER_NODE, DirectConnections
 from dejima.runtime.levels import FollowingLevelState
 from dejima.runtime.sockets import parse_address
 from dejima.runtime.tls import TlsIdentity
@@ -78,8 +78,8 @@ async def start_node(network, name, *slot_masks):
 async def connect_worker(worker, name, slot):
     """Return the number of messages that it took."""
     sent_count = 0
-    while not worker.tables.get(name, [None] * SLOT_COUNT)[slot]:
-        worker.send_messages(name, [f"{slot}:connect"], may_connect=True)
+    while not worker.tables.get(name, [None] * (MAIN_SLOT + 1))[slot]:
+        worker.send_messages(name, ["connect" if slot == MAIN_SLOT else f"{slot}:connect"], may_connect=True)
         sent_count += 1
         await asyncio.sleep(0.001)
     return sent_count
@@ -112,6 +112,17 @@ async def test_node_without_workers_follows_the_slots_of_another(network):
     b.transport.send_messages("a", ["0:returned"])
 
     assert await a.get_receiver_index("0:returned") == 0
+
+
+@run_on_event_loop
+async def test_main_process_replies_on_the_connection_of_a_worker(network):
+    a, b = await start_node(network, "a", 0, 0xFF), await start_node(network, "b", 1 << MAIN_SLOT, 0xFF)
+    await connect_worker(a.workers[0], "b", MAIN_SLOT)
+    await wait_until(lambda: "a" in b.transport.direct.tables)
+
+    b.transport.send_messages("a", ["0:delta", "ping"])
+
+    assert [await a.get_receiver_index(each) for each in ("0:delta", "ping")] == [1, 0]
 
 
 @run_on_event_loop

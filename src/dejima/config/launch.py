@@ -1,5 +1,6 @@
 """Everything that one node process needs, with addresses, paths and secrets resolved."""
 
+import os
 from enum import StrEnum
 from pathlib import Path
 
@@ -93,6 +94,11 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
         if self.peer.trial_workers is not None or not self.database_url.startswith("postgres"):
             return self.trial_workers
         return max(self.trial_workers, min(count_usable_cores() // 2, MAX_TRIAL_WORKERS))
+
+    @property
+    def has_attempt_workers(self) -> bool:
+        """Whether the `trial_workers` also evaluate attempts and vote (journal/attempt-workers.md)."""
+        return os.environ.get("DEJIMA_ATTEMPT_WORKERS") == "1"
 
     @property
     def min_log_copies(self) -> int:

@@ -21,13 +21,15 @@ from msgspec import msgpack
 from dejima.config.model import Alliance
 from dejima.config.publication import PUBLISHER_NAME
 from dejima.protocol.interface import ProtocolViolationError
+from dejima.protocol.workers.slots import SLOT_COUNT
 from dejima.runtime.connection import Connection
 from dejima.runtime.framing import DIRECT_GREETING, MAX_FRAME_BYTES, Origin, decode_payload
 from dejima.runtime.sockets import CONNECT_TIMEOUT_SECONDS, open_stream
 from dejima.runtime.tls import TlsIdentity
 
-SLOT_COUNT = 8
-ALL_SLOTS = (1 << SLOT_COUNT) - 1
+MAIN_SLOT = SLOT_COUNT
+"""That of the messages without a slot. Every slot differs from 22, the first byte of a TLS handshake."""
+ALL_SLOTS = (2 << MAIN_SLOT) - 1
 SLOTS_PREFIX = b"\x0b"
 """Starts a frame with the sender's slot mask. No message starts with an integer."""
 SWEEP_INTERVAL_SECONDS = 1.0
@@ -63,6 +65,9 @@ class _DirectConnection(Connection):
     def is_expiring(self) -> bool:
         """Its opener has withdrawn its slots, and closes it once the other side has stopped sending."""
         return self.is_outbound and self.idle_sweep_count >= MAX_IDLE_SWEEP_COUNT
+
+
+_EMPTY_TABLE: list[_DirectConnection | None] = [None] * (MAIN_SLOT + 1)
 
 
 class DirectConnections:
@@ -131,14 +136,13 @@ class DirectConnections:
 
     def send_messages(self, node: str, messages: list[Any], *, may_connect: bool = False) -> None:
         """Send one frame per connection, and relay the messages that have none."""
-        table = self.tables.get(node) if self.is_current() else None
+        table = self.tables.get(node, _EMPTY_TABLE) if self.is_current() else _EMPTY_TABLE
         name, get_slot, missing_slot = self._identity.name, self._get_slot, None
         frames: dict[_DirectConnection | None, list[Any]] = {}
         for message in messages:
-            connection = None
-            if (slot := get_slot(name, node, message)) is not None and not (
-                table and (connection := table[slot])
-            ):
+            if (slot := get_slot(name, node, message)) is None:
+                slot = MAIN_SLOT
+            if (connection := table[slot]) is None:
                 missing_slot = slot
             frames.setdefault(connection, []).append(message)
         for connection, frame in frames.items():
@@ -200,7 +204,7 @@ class DirectConnections:
         if connection.origin.epoch:
             connection.sent_payloads.clear()
         if payload.startswith(SLOTS_PREFIX):
-            return self._handle_slots(connection, int.from_bytes(payload[1:2]))
+            return self._handle_slots(connection, int.from_bytes(payload[1:3]))
         if not connection.is_expiring:
             connection.idle_sweep_count = 0
         self._deliver_messages(connection.node, decode_payload(self._decode_messages, payload))
@@ -235,7 +239,7 @@ class DirectConnections:
         task.add_done_callback(self._tasks.discard)
 
     def _announce_slots(self, connection: _DirectConnection) -> None:
-        connection.send_frame(SLOTS_PREFIX + bytes([0 if connection.is_expiring else self._slot_mask]))
+        connection.send_frame(SLOTS_PREFIX + (0 if connection.is_expiring else self._slot_mask).to_bytes(2))
 
     def _handle_slots(self, connection: _DirectConnection, slot_mask: int) -> None:
         if slot_mask == connection.remote_slot_mask:
@@ -248,9 +252,9 @@ class DirectConnections:
 
     def _update_table(self, node: str) -> None:
         """Use the newest connection of each slot, since an older one may be half-open."""
-        table: list[_DirectConnection | None] = [None] * SLOT_COUNT
+        table = _EMPTY_TABLE.copy()
         for connection in self._connections[node]:
-            for slot in range(SLOT_COUNT):
+            for slot in range(len(table)):
                 if connection.remote_slot_mask >> slot & 1 and not connection.is_expiring:
                     table[slot] = connection
         self.tables[node] = table
@@ -348,7 +352,7 @@ class PreambleReader(asyncio.Protocol):
         self._connection.connection_lost(error)
 
     def data_received(self, data: bytes) -> None:
-        if len(data) > 1 or data[0] >= SLOT_COUNT:
+        if len(data) > 1 or data[0] > MAIN_SLOT:
             self._transport.set_protocol(self._connection)
             return self._connection.data_received(data)
         with suppress(OSError):

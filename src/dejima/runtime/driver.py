@@ -5,10 +5,10 @@ import math
 from collections.abc import Callable
 from functools import partial
 from time import time
-from typing import Any
+from typing import Any, Protocol
 
 from dejima.engine.jobs import RunTrials
-from dejima.protocol.interface import Node, ProtocolViolationError, ResultCallback
+from dejima.protocol.interface import Effects, Node, ProtocolViolationError, ResultCallback
 from dejima.runtime.jobs import JobRunner
 from dejima.runtime.lanes import TIME_SLICE_SECONDS
 from dejima.runtime.transport import Transport
@@ -20,30 +20,30 @@ MAX_TIMER_SECONDS = 1.0
 """Bounds how late a deadline fires after the system clock has jumped."""
 
 
-class Driver:
+class Sender(Protocol):
+    def send_messages(self, node: str, messages: list[Any], /) -> None: ...
+
+
+class EventDriver:
     """Polls the node once per event-loop pass, after all ready input, so that batches need no timer.
 
     After any unexpected exception the node's state is unknown, and none of its effects are executed again.
     """
 
-    def __init__(
-        self, node: Node, writer: LogWriter, transport: Transport, failure: asyncio.Future[BaseException]
-    ) -> None:
-        self._node = node
-        self.writer = writer
-        self.transport = transport
+    def __init__(self, node: Any, sender: Sender, on_failure: Callable[[BaseException], None]) -> None:
+        """`node` has the methods of `Node` that concern no log."""
+        self._node: Node = node
+        self._sender = sender
+        self.send_channel_batches: Callable[[dict[int, Any]], None] = lambda _: None
         self.poll_listeners: list[Callable[[], None]] = []
         self._loop = asyncio.get_running_loop()
-        self._failure = failure
+        self._on_failure = on_failure
         self.is_stopped = False
         self.job_runner: JobRunner | None = None
         """A peer needs one before its first poll."""
         self._unsent: dict[str, list[Any]] = {}
         self._results: list[tuple[ResultCallback, Any]] = []
         self._is_poll_scheduled = self._is_starting_jobs = False
-        self._needs_sync = False
-        self._syncing_count: int | None = None
-        """The record count that the running sync covers."""
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
 
@@ -52,9 +52,12 @@ class Driver:
             self._is_poll_scheduled = True
             self._loop.call_soon(self._poll)
 
+    def may_communicate(self) -> bool:
+        """A mirror is part of its peer: without it, the peer is silent, so that others refuse promptly."""
+        raise NotImplementedError
+
     def handle_messages(self, sender: str, messages: list[Any]) -> None:
-        # A mirror is part of its peer: without it, the peer is silent, so that others refuse promptly.
-        if self.is_stopped or not self.writer.is_mirror_available:
+        if not self.may_communicate():
             return
         self.schedule_poll()
         now = time()
@@ -66,37 +69,24 @@ class Driver:
         except Exception as error:
             self.report_failure(error)
 
-    def handle_unreachable(self, node: str) -> None:
-        self._notify_node(self._node.handle_unreachable, node)
-
-    def handle_failover(self, node: str) -> None:
-        self._notify_node(self._node.handle_failover, node)
-
-    def _notify_node(self, handler: Callable[[str, float], None], node: str) -> None:
+    def call_node(self, handler: Callable[..., object], *arguments: object) -> None:
+        """Call `handler` with `arguments` and the time."""
         if self.is_stopped:
             return
         self.schedule_poll()
         try:
-            handler(node, time())
+            handler(*arguments, time())
         except Exception as error:
             self.report_failure(error)
 
     def report_failure(self, error: BaseException) -> None:
         self.is_stopped = True
-        if not self._failure.done():
-            self._failure.set_result(error)
-
-    async def close(self) -> None:
-        """Stop polling. Buffered records are dropped, as in a crash: nothing depends on them."""
-        self.is_stopped = True
-        if self.job_runner is not None:
-            self.job_runner.close()
-        await self.writer.close()
+        self._on_failure(error)
 
     def _poll(self) -> None:
         """Poll again for jobs that finish at once, so that all records of this pass share one sync."""
         try:
-            self.writer.check_completion()
+            self._check_sync()
             self._is_poll_scheduled, now = False, time()
             end_time = now + TIME_SLICE_SECONDS
             while not self.is_stopped:
@@ -106,8 +96,7 @@ class Driver:
             self._send_messages()
             for listener in () if self.is_stopped else self.poll_listeners:
                 listener()
-            if self._needs_sync:
-                self._start_sync()
+            self._start_sync()
             if self._results and not self.is_stopped:
                 self.schedule_poll()
             if not (self._is_poll_scheduled or self.is_stopped):
@@ -120,13 +109,9 @@ class Driver:
         for callback, result in results:
             self._node.handle_result(callback, result, now)
         effects = self._node.poll(now)
-        log = self.writer.log
-        if effects.records:
-            log.append_records(effects.records)
-        if log.needs_checkpoint():
-            log.append_checkpoint(self._node.create_checkpoint())
-        if effects.needs_sync or log.needs_flush:
-            self._needs_sync = True
+        self._append_records(effects)
+        if effects.channel_batches:
+            self.send_channel_batches(effects.channel_batches)
         if self._unsent:
             for destination, messages in effects.messages.items():
                 self._unsent.setdefault(destination, []).extend(messages)
@@ -145,34 +130,23 @@ class Driver:
     def _send_messages(self) -> None:
         """Send one frame per node. Only trials take long enough to justify a frame before the pass ends."""
         unsent, self._unsent = self._unsent, {}
-        if self.writer.is_mirror_available and not self.is_stopped:
+        if unsent and self.may_communicate():
             for destination, messages in unsent.items():
-                self.transport.send_messages(destination, messages)
+                self._sender.send_messages(destination, messages)
 
     def _add_result(self, callback: ResultCallback, result: Any) -> None:
         self._results.append((callback, result))
         if not self._is_starting_jobs:
             self.schedule_poll()
 
-    def _start_sync(self) -> None:
-        """Call this last in a pass: it wakes kernel threads that can take the core (journal/log-syncs.md)."""
-        self.writer.check_completion()
-        if self._syncing_count is None and not self.is_stopped:
-            self._needs_sync, self._syncing_count = False, self.writer.log.record_count
-            self.writer.start_sync(self._finish_sync)
+    def _check_sync(self) -> None:
+        pass
 
-    def _finish_sync(self, error: BaseException | None) -> None:
-        record_count, self._syncing_count = self._syncing_count, None
-        assert record_count is not None
-        if error is not None:
-            self.report_failure(error)
-        if self.is_stopped:
-            return
-        self.schedule_poll()
-        try:
-            self._node.handle_durable(record_count, time())
-        except Exception as node_error:
-            self.report_failure(node_error)
+    def _append_records(self, effects: Effects) -> None:
+        pass
+
+    def _start_sync(self) -> None:
+        pass
 
     def _schedule_deadline(self) -> None:
         """Leave a timer that fires a little early in place, because moving it often costs more."""
@@ -194,3 +168,61 @@ class Driver:
     def _handle_timer(self) -> None:
         self._timer, self._timer_deadline = None, math.inf
         self.schedule_poll()
+
+
+class Driver(EventDriver):
+    """The driver of a node's main process, which has the log."""
+
+    def __init__(
+        self, node: Node, writer: LogWriter, transport: Transport, failure: asyncio.Future[BaseException]
+    ) -> None:
+        super().__init__(node, transport, lambda error: None if failure.done() else failure.set_result(error))
+        self.writer = writer
+        self.transport = transport
+        self._needs_sync = False
+        self._syncing_count: int | None = None
+        """The record count that the running sync covers."""
+
+    def may_communicate(self) -> bool:
+        return self.writer.is_mirror_available and not self.is_stopped
+
+    def handle_unreachable(self, node: str) -> None:
+        self.call_node(self._node.handle_unreachable, node)
+
+    def handle_failover(self, node: str) -> None:
+        self.call_node(self._node.handle_failover, node)
+
+    async def close(self) -> None:
+        """Stop polling. Buffered records are dropped, as in a crash: nothing depends on them."""
+        self.is_stopped = True
+        if self.job_runner is not None:
+            self.job_runner.close()
+        await self.writer.close()
+
+    def _check_sync(self) -> None:
+        self.writer.check_completion()
+
+    def _append_records(self, effects: Effects) -> None:
+        log = self.writer.log
+        if effects.records:
+            log.append_records(effects.records)
+        if log.needs_checkpoint():
+            log.append_checkpoint(self._node.create_checkpoint())
+        if effects.needs_sync or log.needs_flush:
+            self._needs_sync = True
+
+    def _start_sync(self) -> None:
+        """Call this last in a pass: it wakes kernel threads that can take the core (journal/log-syncs.md)."""
+        if not self._needs_sync:
+            return
+        self.writer.check_completion()
+        if self._syncing_count is None and not self.is_stopped:
+            self._needs_sync, self._syncing_count = False, self.writer.log.record_count
+            self.writer.start_sync(self._finish_sync)
+
+    def _finish_sync(self, error: BaseException | None) -> None:
+        record_count, self._syncing_count = self._syncing_count, None
+        assert record_count is not None
+        if error is not None:
+            self.report_failure(error)
+        self.call_node(self._node.handle_durable, record_count)

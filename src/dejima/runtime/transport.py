@@ -14,6 +14,7 @@ from msgspec import msgpack
 from dejima.config.model import FAILOVER_TIMEOUT_SECONDS, Alliance
 from dejima.config.publication import PUBLISHER_NAME
 from dejima.protocol.interface import ProtocolViolationError
+from dejima.protocol.workers.slots import get_slot
 from dejima.runtime.connection import MAX_SEND_BUFFER_BYTES, Connection
 from dejima.runtime.direct_connections import (
     MAX_RESENT_FRAME_BYTES,
@@ -74,7 +75,7 @@ class Transport:
         identity: TlsIdentity,
         decode_messages: Callable[[bytes], list[Any]],
         origin: Origin | None = None,
-        get_slot: SlotFunction = lambda *_: None,
+        get_slot: SlotFunction = get_slot,
     ) -> None:
         self._greeting = origin.extend_greeting(NODE_GREETING) if origin else NODE_GREETING
         self._listener: asyncio.Server | None = None
@@ -159,8 +160,9 @@ class Transport:
                 self._receiver.handle_failover(connection.node)
             route.epoch = connection.origin.epoch
             route.queued_payloads[:0] = route.sent_payloads
-            self.direct.raise_node_epoch(connection.node, route.epoch)
-            self.on_epoch_raised()
+            if connection.origin.replica_index < 0:
+                self.direct.raise_node_epoch(connection.node, route.epoch)
+                self.on_epoch_raised()
             for older_connection in route.connections.copy():
                 older_connection.abort()
         route.connections.append(connection)

@@ -194,7 +194,9 @@ async def start_peer(
     await apis.start(launch)
     workers = None
     if launch.http_workers or launch.max_trial_workers:
-        workers = WorkerPool(client_launch, service, apis, driver, storage.local.lock_descriptor)
+        workers = WorkerPool(
+            process, client_launch, peer, service, apis, driver, storage.local.lock_descriptor
+        )
         resources.push_async_callback(workers.close)
         storage.open_listeners.append(workers.publish_state)
 

@@ -99,7 +99,6 @@ class PostgresqlDatabase(Engine):
         self.store.sequences.set_shared_tables(self.pool.monitor.shared_tables)
         self._drawn_keys = DrawnKeyChecker(self.store.sequences, self.pool)
         self.is_closed = False
-        self.close_listeners: dict[object, Callable[[], None]] = {}
         self.attached_backend_pids: dict[object, list[int]] = {}
         """The trial connections of each attached process."""
         self.blockers = BlockerRemover(url, self._is_trial_backend)
@@ -114,6 +113,8 @@ class PostgresqlDatabase(Engine):
         self.row_cache = self.requests.copies.cache
         self.sessions = SessionDatabase(config, self, self.backend, self.pool, schema, self._run_in_session)
         self.session_host: SessionHost = self.sessions
+        self.on_trials_blocked: Callable[[], None] = lambda: self.session_host.abort_waiting_writers()
+        """A server lock has made a trial fail, and a session may hold it."""
         self.blockers.abort_session = lambda process_id: self.session_host.abort_session(process_id)
 
     def has_current_schema(self) -> bool:
@@ -222,16 +223,11 @@ class PostgresqlDatabase(Engine):
         trials = self._run_requests(requests)
         self._complete_trials(requests, trials, start_time)
         if steps := _list_refused_steps(trials, _BLOCKED_CODES):
-            self.session_host.abort_waiting_writers()
+            self.on_trials_blocked()
             if self._lock_classifier.are_locks_transient():  # The protocol then waits longer.
                 for step in steps:
                     step.refusal = structs.replace(step.refusal, code="database_contended")
         return trials
-
-    def unblock_trials(self, trials: Sequence[Trial]) -> None:
-        """If a server lock made one of `trials` fail, abort the sessions that may hold it."""
-        if _list_refused_steps(trials, _BLOCKED_CODES):
-            self.session_host.abort_waiting_writers()
 
     def _run_requests(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         pooled_requests = [each for each in requests if each.connection_id is None]
@@ -379,8 +375,6 @@ class PostgresqlDatabase(Engine):
 
     def close(self) -> None:
         self.is_closed = True
-        for listener in self.close_listeners.values():
-            listener()
         self.sessions.close()
         for runner in self.pool.runners:
             runner.connection.close()

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 from msgspec.structs import replace
 
 from dejima.engine.claims.stripes import StripeOwner
-from dejima.engine.interface import Operations, Step, TrialRequest
+from dejima.engine.interface import Step, TrialRequest
 from dejima.engine.jobs import RunTrials, TrialJob
 from dejima.model.changes import LockKey
 from dejima.server.workers import messages
@@ -16,7 +16,7 @@ from dejima.server.workers.channel import Channel
 if TYPE_CHECKING:
     from dejima.backends.postgresql.database import PostgresqlDatabase
 
-MAX_UNSENT_OPERATION_COUNT = 1000
+MAX_UNSENT_OPERATION_BYTES = 256 << 10
 
 OnResult = Callable[[Any], None]
 
@@ -47,38 +47,40 @@ class LinkToWorker(AdapterLink):
         super().__init__(channel, adapter)
         self.running_jobs: dict[int, tuple[TrialJob, OnResult]] = {}
         self._sent_count = self._received_count = 0
-        self._applied_operations: Operations | None = []
+        self.stripe_owner = StripeOwner()
+        self._pickled_operations: list[bytes] | None = []
+        self._operation_bytes = 0
 
-    def add_applied_operations(self, operations: Operations | None) -> None:
-        """Keep a result of `RowCache.select_operations` for the next job, so that it wakes no worker."""
+    def add_applied_operations(self, pickled_operations: bytes | None) -> None:
+        """Keep a result of `RowCache.select_operations` for the next `AdapterUpdate`."""
         if (
-            operations is None
-            or self._applied_operations is None
-            or len(self._applied_operations) > MAX_UNSENT_OPERATION_COUNT
+            pickled_operations is None
+            or self._pickled_operations is None
+            or self._operation_bytes > MAX_UNSENT_OPERATION_BYTES
         ):
-            self._applied_operations = None
+            self._pickled_operations = None
         else:
-            self._applied_operations += operations
+            self._pickled_operations.append(pickled_operations)
+            self._operation_bytes += len(pickled_operations)
 
-    def send_job(
-        self, job: TrialJob, steps: list[Step], stripe_owner: StripeOwner, on_result: OnResult
-    ) -> None:
+    def take_adapter_update(self) -> messages.AdapterUpdate:
+        """The caller must send it next."""
+        self.send_names()
+        operations, self._pickled_operations, self._operation_bytes = self._pickled_operations, [], 0
+        return messages.AdapterUpdate(
+            operations, self.adapter.store.sequences.pending_values, self.stripe_owner
+        )
+
+    def send_job(self, job: TrialJob, steps: list[Step], on_result: OnResult) -> None:
         self.adapter.prepare_attached_trials(steps)
         self._sent_count += 1
         self.running_jobs[self._sent_count] = job, on_result
         excluded_keys: set[LockKey] = set()
         if type(job) is RunTrials:
             job = RunTrials(self._copy_requests(job.requests, excluded_keys))
-        applied, self._applied_operations = self._applied_operations, []
-        self.send_names()
+        pickled_job, update = pickle.dumps((job, excluded_keys)), self.take_adapter_update()
         self.channel.send_message(
-            messages.StartJob(
-                self._sent_count,
-                pickle.dumps((job, excluded_keys, applied)),
-                self._received_count,
-                self.adapter.store.sequences.pending_values,
-                stripe_owner,
-            )
+            messages.StartJob(self._sent_count, pickled_job, self._received_count, update)
         )
         self.channel.flush_messages()
 
@@ -86,13 +88,13 @@ class LinkToWorker(AdapterLink):
         match message:
             case messages.JobResult(job_id, pickled_result):
                 self._received_count += 1
-                (job, on_result), result = self.running_jobs.pop(job_id), pickle.loads(pickled_result)
-                self.adapter.unblock_trials(result if type(job) is RunTrials else [result])
-                on_result(result)
+                self.running_jobs.pop(job_id)[1](pickle.loads(pickled_result))
             case messages.SequenceValues(operations):
                 self.adapter.store.sequences.record_values(operations)
             case messages.ObservedNames():
                 self.add_names(message)
+            case messages.TrialsBlocked():
+                self.adapter.on_trials_blocked()
 
     def _copy_requests(self, requests: list[TrialRequest], excluded_keys: set[LockKey]) -> list[TrialRequest]:
         """Reduce the views of the lock table to the keys that claims look up. Fill `excluded_keys`."""

@@ -23,6 +23,7 @@ class AttachedAdapter:
     def __init__(self, channel: Channel, on_failure: Callable[[BaseException], None]) -> None:
         self.link: LinkToPeer | None = None
         """It outlasts an `AdapterChange` until no query of `maintain_link` uses it."""
+        self.on_attached: Callable[[LinkToPeer], None] = lambda _: None
         self._channel = channel
         self._on_failure = on_failure
         self._change = messages.AdapterChange(0, None)
@@ -81,6 +82,7 @@ class AttachedAdapter:
                 self._is_heap_frozen = True
                 freeze_heap()
             if change is self._change:
+                self.on_attached(self.link)
                 self._channel.send_message(messages.AdapterAttached(change.version))
                 self.link.send_backend_pids()
             else:

@@ -1,5 +1,6 @@
 """Distributes a peer's trial jobs over its workers."""
 
+import pickle
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -43,23 +44,35 @@ class WorkerJobRunner(JobRunner):
         super().__init__(database, on_failure)
         self.links: list[LinkToWorker] = []
         """To the workers that take jobs."""
+        self.draining_links: list[LinkToWorker] = []
         self._set_concurrency = set_concurrency
 
     def add_link(self, link: LinkToWorker) -> None:
         self.links.append(link)
-        self._set_concurrency(1 + len(self.links))  # The server runs one job while the workers compute.
+        self._divide_work()
+
+    def drain_link(self, link: LinkToWorker) -> None:
+        """Send `link` no more jobs. It still learns of applied commits."""
+        if link in self.links:
+            self.links.remove(link)
+            self.draining_links.append(link)
+            self._divide_work()
 
     def remove_link(self, link: LinkToWorker) -> None:
-        self.links.remove(link)
-        self._set_concurrency(1 + len(self.links))
+        self.drain_link(link)
+        self.draining_links.remove(link)
+
+    def _divide_work(self) -> None:
+        self._set_concurrency(1 + len(self.links))  # The server runs one job while the workers compute.
+        for index, link in enumerate(self.links):
+            link.stripe_owner = StripeOwner(index, len(self.links))
 
     def start_job(self, job: Job, on_result: OnResult) -> None:
         if type(job) is Apply:
             return super().start_job(job, partial(self._finish_apply, job, on_result))
         if not (self.links and (steps := _list_portable_steps(job)) and (link := self._select_link(steps))):
             return super().start_job(job, on_result)
-        stripe_owner = StripeOwner(self.links.index(link), len(self.links))
-        link.send_job(cast(TrialJob, job), steps, stripe_owner, on_result)
+        link.send_job(cast(TrialJob, job), steps, on_result)
 
     def resubmit_jobs(self, link: LinkToWorker) -> None:
         """Call this from a `call_soon` callback or a task, once `link` has ended and has left `links`."""
@@ -84,8 +97,9 @@ class WorkerJobRunner(JobRunner):
         return least_busy
 
     def _finish_apply(self, job: Apply, on_result: OnResult, result: Any) -> None:
-        if self.links:
-            operations = self.links[0].adapter.row_cache.select_operations(job.commits)
-            for link in self.links:
-                link.add_applied_operations(operations)
+        if links := self.links + self.draining_links:
+            operations = links[0].adapter.row_cache.select_operations(job.commits)
+            pickled_operations = None if operations is None else pickle.dumps(operations)
+            for link in links if operations != [] else ():
+                link.add_applied_operations(pickled_operations)
         on_result(result)

@@ -36,12 +36,15 @@ class LinkToPeer(AdapterLink):
         self._result_count = 0
         self._claimed_keys: deque[tuple[int, list[LockKey]]] = deque()
         """By the number of a result, the keys that the peer may not have locked when it sent a job."""
+        self.on_expired: Callable[[], None] = lambda: None
         adapter.pool.on_open = self.send_backend_pids
+        adapter.on_trials_blocked = lambda: channel.send_message(messages.TrialsBlocked())
 
     def expire_adapter(self) -> None:
         """The peer's adapter has closed. Running jobs roll back, and the peer repeats them."""
         self.is_expired = True
         self.adapter.sessions.close()
+        self.on_expired()
 
     def close(self) -> None:
         self.job_runner.close()
@@ -56,14 +59,20 @@ class LinkToPeer(AdapterLink):
             self.channel.send_message(messages.SequenceValues(operations))
         self.send_names()
 
+    def update_adapter(self, update: messages.AdapterUpdate) -> None:
+        adapter = self.adapter
+        if update.pickled_operations is None:
+            adapter.row_cache.add_committed_operations(None)
+        for pickled_operations in update.pickled_operations or ():
+            adapter.row_cache.add_committed_operations(pickle.loads(pickled_operations))
+        adapter.store.sequences.pending_values = update.pending_sequence_values
+        adapter.executor.claims.stripe_owner = update.stripe_owner
+
     def start_job(self, message: messages.StartJob) -> None:
         """A socket callback must not call this, because it starts a lane."""
         if self.is_expired:
             return
-        job, excluded_keys, applied_operations = pickle.loads(message.pickled_job)
-        self.adapter.row_cache.add_committed_operations(applied_operations)
-        self.adapter.store.sequences.pending_values = message.pending_sequence_values
-        self.adapter.executor.claims.stripe_owner = message.stripe_owner
+        job, excluded_keys = pickle.loads(message.pickled_job)
         claimed_keys = self._claimed_keys
         while claimed_keys and claimed_keys[0][0] <= message.received_count:
             claimed_keys.popleft()

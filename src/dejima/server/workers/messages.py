@@ -4,7 +4,7 @@ Whatever a SQL session or a trial derives from a client's values is pickled, bec
 every value.
 """
 
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from dejima.config.launch import PeerLaunch
 from dejima.engine.claims.stripes import StripeOwner
@@ -68,6 +68,7 @@ class Configuration(_Message, tag=8):
 
     launch: PeerLaunch
     has_adapter: bool
+    evaluates_attempts: bool
     http_socket_count: int
     """The worker's other listening sockets are those of the SQL port."""
 
@@ -128,16 +129,63 @@ class SequenceValues(_Message, tag=31):
     operations: Operations
 
 
-class StartJob(_Message, tag=32):
-    job_id: int
-    pickled_job: bytes
-    """A `TrialJob`, the set that its requests have in place of the lock table, and the commits since the
-    previous job, for `RowCache.add_committed_operations`."""
-    received_count: int
-    """The number of results whose locks that set reflects."""
+class TrialsBlocked(_Message, tag=34):
+    """See `PostgresqlDatabase.on_trials_blocked`."""
+
+
+class AdapterUpdate(_Message):
+    """What the worker's next trials must know. It accompanies another message, so that it wakes no worker."""
+
+    pickled_operations: list[bytes] | None
+    """For `RowCache.add_committed_operations`, those of each apply since the previous update."""
     pending_sequence_values: dict[str, int]
     """The peer's `SequenceTracker.pending_values`."""
     stripe_owner: StripeOwner
+
+
+class StartJob(_Message, tag=32):
+    job_id: int
+    pickled_job: bytes
+    """A `TrialJob`, and the set that its requests have in place of the lock table."""
+    received_count: int
+    """The number of results whose locks that set reflects."""
+    adapter_update: AdapterUpdate
+
+
+class Notices(_Message, tag=35):
+    batch: Raw
+    """A `NoticeBatch`, encoded before the sequencer changes the objects in it."""
+    adapter_update: AdapterUpdate
+
+
+class Requests(_Message, tag=36):
+    batch: Raw
+    """A `RequestBatch`."""
+
+
+class RelayedFrame(_Message, tag=37):
+    """The worker has no direct connection for these messages to `node`."""
+
+    node: str
+    node_messages: Raw
+
+
+class ReceivedFrame(_Message, tag=38):
+    """From `node`, while the worker has no adapter."""
+
+    node: str
+    node_messages: Raw
+
+
+class NetworkState(_Message, tag=39):
+    """Urgent. What direct connections need."""
+
+    launch: PeerLaunch
+    """With the published nodes, and with copies of the credentials that the peer has loaded."""
+    level: int
+    signed_order: bytes
+    epoch: int
+    node_epochs: dict[str, int]
 
 
 class JobResult(_Message, tag=33):
@@ -248,7 +296,8 @@ SessionRequest = (
 SessionMessage = LockReply | SessionAbort | SessionHostCall
 PortRequest = Write | RelayedRequest | StreamResume | Close | Question | SessionRequest | SessionHostResult
 PortMessage = SessionMessage | Response | StreamStart | StreamData | Close | PeerState | Cancellation | Drain
-AdapterReport = JobResult | SequenceValues | ObservedNames
-MessageToPeer = PortRequest | AdapterReport | AdapterAttached | BackendPids | Heartbeat
-_AdapterMessage = AdapterChange | ObservedNames | StartJob
+AdapterReport = JobResult | SequenceValues | ObservedNames | TrialsBlocked
+AttemptMessage = Requests | RelayedFrame | ReceivedFrame
+MessageToPeer = PortRequest | AdapterReport | AttemptMessage | AdapterAttached | BackendPids | Heartbeat
+_AdapterMessage = AdapterChange | ObservedNames | StartJob | Notices | NetworkState
 MessageToWorker = WriteOutcome | Answer | Configuration | UrgentMessageEnd | PortMessage | _AdapterMessage

@@ -17,6 +17,7 @@ from dejima.server.workers.shared_memory import SharedCounters
 
 if TYPE_CHECKING:
     from dejima.backends.postgresql.database import PostgresqlDatabase
+    from dejima.server.workers.attempt_router import AttemptRouter
     from dejima.server.workers.job_runner import WorkerJobRunner
     from dejima.server.workers.port_requests import PortRequests
 
@@ -43,10 +44,14 @@ class ChannelToWorker(Channel):
         """Set if the worker serves the client ports."""
         self.job_runner: WorkerJobRunner | None = None
         """Set if the worker runs trials."""
+        self.attempts: AttemptRouter | None = None
+        """Set if the worker also evaluates attempts."""
         self.link: LinkToWorker | None = None
         """Set while the worker is attached to the peer's current adapter."""
         self._adapter: PostgresqlDatabase | None = None
         self._adapter_version = 0
+        self._is_working = False
+        """Whether `job_runner` and `attempts` have `link`."""
         self._counters = counters
         counters.urgent_message_counts[index] = 0
         counters.sql_connection_counts[index] = counters.http_connection_counts[index] = 0
@@ -73,9 +78,12 @@ class ChannelToWorker(Channel):
 
     def drain_work(self) -> bool:
         """Give the worker no more work, and return whether it has finished what it had."""
-        if self.job_runner is not None and self.link is not None and self.takes_jobs:
-            self.job_runner.remove_link(self.link)
-        return self.link is None or not self.link.running_jobs
+        if self.link is None or self.job_runner is None or not self._is_working:
+            return True
+        self.job_runner.drain_link(self.link)
+        return (
+            self.attempts is None or self.attempts.drain_worker(self.index)
+        ) and not self.link.running_jobs
 
     def handle_messages(self, batch: list[MessageToPeer]) -> None:
         self._silent_check_count, ports = 0, self.ports
@@ -85,6 +93,8 @@ class ChannelToWorker(Channel):
         for message in batch:
             if ports is not None and isinstance(message, messages.PortRequest):
                 ports.handle_request(message)
+            elif self.attempts is not None and isinstance(message, messages.AttemptMessage):
+                self.attempts.handle_message(self.index, message)
             elif isinstance(message, messages.AdapterReport):
                 if self.link is not None:
                     self.link.handle_message(message)
@@ -109,24 +119,29 @@ class ChannelToWorker(Channel):
             case messages.AdapterAttached(self._adapter_version) if self._adapter is not None:
                 self.link = LinkToWorker(self, self._adapter)
                 if self.job_runner is not None and self._adapter.can_attach_trials():
+                    self._is_working = True
                     self.job_runner.add_link(self.link)
+                    if self.attempts is not None:
+                        self.attempts.attach_worker(self.index, self.link)
                     logger.info("trial_worker_ready", extra={"pid": self._pid})
 
     def _end_link(self) -> None:
-        self.drain_work()
         link, self.link = self.link, None
-        if link is not None and self.job_runner is not None:
+        if link is not None and self.job_runner is not None and self._is_working:
+            self._is_working = False
+            self.job_runner.remove_link(link)
             self._loop.call_soon(self.job_runner.resubmit_jobs, link)
+            if self.attempts is not None:
+                self.attempts.detach_worker(self.index)
 
     def _check_heartbeat(self) -> None:
         """A worker that compiles rules is silent too, but the peer does not wait for it."""
         if self.closed.is_set():
             return
-        runs_trials = self.job_runner is not None and self.link is not None
-        is_awaited = runs_trials or (self.ports is not None and bool(self.ports.call_replies))
+        is_awaited = self._is_working or (self.ports is not None and bool(self.ports.call_replies))
         is_stopped = os.waitid(os.P_PID, self._pid, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT)
         self._silent_check_count = self._silent_check_count + 1 if is_awaited or is_stopped else 0
-        max_count = MAX_SILENT_TRIAL_CHECK_COUNT if runs_trials else MAX_SILENT_PORT_CHECK_COUNT
+        max_count = MAX_SILENT_TRIAL_CHECK_COUNT if self._is_working else MAX_SILENT_PORT_CHECK_COUNT
         if self._silent_check_count > max_count:
             self.has_stalled = True
             self._transport.abort()

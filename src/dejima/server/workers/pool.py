@@ -17,10 +17,13 @@ from dejima.errors import DejimaError
 from dejima.frontends import limits
 from dejima.frontends.certificate import copy_client_key
 from dejima.frontends.server import ClientApis
+from dejima.protocol.peer import Peer
 from dejima.runtime.driver import Driver
+from dejima.server.process import NodeProcess
 from dejima.server.reloads import Activation
 from dejima.server.service import RunningPeer
 from dejima.server.workers import scaling
+from dejima.server.workers.attempt_router import AttemptRouter
 from dejima.server.workers.job_runner import WorkerJobRunner
 from dejima.server.workers.messages import Cancellation, Configuration, Drain, MessageToWorker, PeerState
 from dejima.server.workers.peer_side import ChannelToWorker
@@ -47,7 +50,14 @@ class WorkerPool:
     """The first `http_workers` indexes serve the client ports, and the others run trials."""
 
     def __init__(
-        self, launch: PeerLaunch, service: RunningPeer, apis: ClientApis, driver: Driver, lock_descriptor: int
+        self,
+        process: NodeProcess,
+        launch: PeerLaunch,
+        peer: Peer,
+        service: RunningPeer,
+        apis: ClientApis,
+        driver: Driver,
+        lock_descriptor: int,
     ) -> None:
         """Workers inherit the data directory's `lock_descriptor`, so a later peer waits for their exit."""
         self._launch = copy_client_key(launch)
@@ -58,6 +68,9 @@ class WorkerPool:
         self._max_trial_count = launch.max_trial_workers
         max_worker_count = launch.http_workers + self._max_trial_count
         self._counters = SharedCounters.create_file(launch.data_directory, max_worker_count)
+        self._attempts = None
+        if self._max_trial_count and launch.has_attempt_workers:
+            self._attempts = AttemptRouter(process, peer, driver, self._counters)
         self._state = PeerState()
         self._rules_version: int | None = None
         self._adapter: PostgresqlDatabase | None = None
@@ -134,6 +147,8 @@ class WorkerPool:
         if self._channels:
             self._counters.position[0] = self._service.get_position()
             self.publish_state()
+            if self._attempts is not None:
+                self._attempts.handle_poll()
             for channel in self._channels.values():
                 channel.flush_messages()
 
@@ -165,8 +180,10 @@ class WorkerPool:
             channel.send_urgent_message(message)
 
     def _send_configuration(self, channel: ChannelToWorker) -> None:
-        socket_count = len(self._apis.http_sockets)
-        channel.send_urgent_message(Configuration(self._launch, self._has_adapter(channel), socket_count))
+        has_adapter, socket_count = self._has_adapter(channel), len(self._apis.http_sockets)
+        channel.send_urgent_message(
+            Configuration(self._launch, has_adapter, channel.attempts is not None, socket_count)
+        )
 
     async def _serve_until_started(self) -> None:
         """A worker takes longer to start than the rest of a promotion."""
@@ -230,13 +247,16 @@ class WorkerPool:
         """Wait for the exit of a new worker, and return whether it had finished its start."""
         serves_ports = index < self._launch.http_workers
         peer_socket, worker_socket = socket.socketpair()
-        with worker_socket:
-            process = self._start_process(index, [worker_socket, *serves_ports * self._apis.worker_sockets])
+        descriptor_socket, worker_descriptor_socket = socket.socketpair(type=socket.SOCK_DGRAM)
+        with worker_socket, worker_descriptor_socket:
+            port_sockets = self._apis.worker_sockets if serves_ports else []
+            process = self._start_process(index, [worker_socket, worker_descriptor_socket, *port_sockets])
         channel = ChannelToWorker(index, process.pid, peer_socket, self._counters)
         if serves_ports:
             channel.ports = PortRequests(channel, self._service, self._apis)
         else:
             channel.job_runner = cast(WorkerJobRunner, self._driver.job_runner)
+            channel.attempts = self._attempts
         try:
             await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=peer_socket)
             self._counters.position[0] = self._service.get_position()
@@ -245,12 +265,17 @@ class WorkerPool:
             self._send_configuration(channel)
             if serves_ports:
                 channel.send_urgent_message(self._state)
+            if channel.attempts is not None:
+                channel.attempts.add_channel(channel, descriptor_socket)
             if self._has_adapter(channel):
                 channel.change_adapter(self._adapter)
             if not self._is_draining:
                 await channel.closed.wait()
         finally:
             self._channels.pop(index, None)
+            if channel.attempts is not None:
+                channel.attempts.remove_channel(channel)
+            descriptor_socket.close()
             channel.closed.set()
             process.kill()
             exit_code = process.wait()

@@ -15,25 +15,28 @@ from dejima.runtime.memory import compact_heap_when_idle
 from dejima.server.logs import configure_logging
 from dejima.server.workers import messages
 from dejima.server.workers.channel import Channel
-from dejima.server.workers.messages import MessageToWorker, StartJob, WriteOutcome
+from dejima.server.workers.messages import MessageToWorker, Notices, StartJob, WriteOutcome
 from dejima.server.workers.scaling import UtilizationMeter
 from dejima.server.workers.shared_memory import SharedCounters
 
 if TYPE_CHECKING:
     from dejima.server.workers.attached_adapter import AttachedAdapter
+    from dejima.server.workers.attempt_host import AttemptHost
+    from dejima.server.workers.link_to_peer import LinkToPeer
     from dejima.server.workers.ports import WorkerPorts
+    from dejima.server.workers.transport import WorkerTransport
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
 
-async def run_worker(index: int, counters_descriptor: int, channel_descriptor: int, *ports: int) -> None:
+async def run_worker(index: int, counters_descriptor: int, *socket_descriptors: int) -> None:
     """Run until a drain has ended, the channel closes or a part fails."""
-    worker = Worker(
-        index, SharedCounters(counters_descriptor), [socket.socket(fileno=each) for each in ports]
+    channel_socket, descriptor_socket, *port_sockets = (
+        socket.socket(fileno=each) for each in socket_descriptors
     )
-    channel_socket = socket.socket(fileno=channel_descriptor)
+    worker = Worker(index, SharedCounters(counters_descriptor), descriptor_socket, port_sockets)
     await asyncio.get_running_loop().create_unix_connection(lambda: worker, sock=channel_socket)
     tasks = [asyncio.create_task(worker.run_parts()), asyncio.create_task(worker.closed.wait())]
     await next(iter(asyncio.as_completed(tasks)))
@@ -41,13 +44,22 @@ async def run_worker(index: int, counters_descriptor: int, channel_descriptor: i
 
 class Worker(Channel):
     launch: PeerLaunch
+    _attempts: "AttemptHost"
 
-    def __init__(self, index: int, counters: SharedCounters, port_sockets: list[socket.socket]) -> None:
+    def __init__(
+        self,
+        index: int,
+        counters: SharedCounters,
+        descriptor_socket: socket.socket,
+        port_sockets: list[socket.socket],
+    ) -> None:
         super().__init__(msgpack.Decoder(list[MessageToWorker]).decode)
         self.index = index
         self.counters = counters
         self.replies: dict[int, Callable[[Any], None]] = {}
         self._port_sockets = port_sockets
+        self._descriptor_socket = descriptor_socket
+        self._network: WorkerTransport | None = None
         self._ports: WorkerPorts | None = None
         self._adapter: AttachedAdapter | None = None
         self._sent_urgent_count = counters.urgent_message_counts[index:]
@@ -98,8 +110,11 @@ class Worker(Channel):
         for message in batch:
             if type(message) is WriteOutcome:
                 self.replies.pop(message.request_id)(message.outcome)
+            elif type(message) is Notices:
+                self._call_guarded(self._attempts.handle_notices, message)
             elif type(message) is StartJob:
                 assert self._adapter is not None and self._adapter.link is not None
+                self._adapter.link.update_adapter(message.adapter_update)
                 self._loop.call_soon(self._call_guarded, self._adapter.link.start_job, message)
             elif isinstance(message, messages.PortMessage):
                 assert self._ports is not None
@@ -118,6 +133,11 @@ class Worker(Channel):
             case messages.UrgentMessageEnd():
                 self._urgent_count += 1
                 self._has_urgent_message.set()
+                if self._network is not None:
+                    self._network.deliver_held_frames()
+            case messages.NetworkState():
+                assert self._network is not None
+                self._network.handle_state(message)
             case messages.Answer(request_id, value):
                 self.replies.pop(request_id)(value)
             case messages.ObservedNames():
@@ -138,6 +158,11 @@ class Worker(Channel):
             from dejima.server.workers.attached_adapter import AttachedAdapter  # It needs psycopg.
 
             self._adapter = AttachedAdapter(self, self.report_failure)
+            if configuration.evaluates_attempts:
+                from dejima.server.workers.transport import WorkerTransport
+
+                self._network = WorkerTransport(self, self._descriptor_socket)
+                self._adapter.on_attached = self._host_attempts
         if self._port_sockets:
             from dejima.server.workers.ports import WorkerPorts
 
@@ -145,6 +170,12 @@ class Worker(Channel):
                 self, self._port_sockets, configuration.http_socket_count, self._adapter
             )
         self._configured.set()
+
+    def _host_attempts(self, link: "LinkToPeer") -> None:
+        from dejima.server.workers.attempt_host import AttemptHost
+
+        assert self._network is not None
+        self._attempts = AttemptHost(link, self._network, self.report_failure)
 
     async def _start_serving(self) -> None:
         await self.wait_until_current()

@@ -1,0 +1,112 @@
+"""Connects the workers that evaluate attempts to the peer's sequencer and to its transport."""
+
+import socket
+from contextlib import suppress
+from typing import TYPE_CHECKING, Any
+
+from msgspec import Raw, msgpack
+
+from dejima.protocol.interface import ProtocolViolationError
+from dejima.protocol.messages import Message
+from dejima.protocol.peer import Peer
+from dejima.protocol.workers.channel_messages import RequestBatch
+from dejima.runtime.direct_connections import ALL_SLOTS
+from dejima.runtime.driver import Driver
+from dejima.server.process import NodeProcess
+from dejima.server.restarts import LoadedFiles
+from dejima.server.workers import messages
+from dejima.server.workers.adapter_link import LinkToWorker
+from dejima.server.workers.shared_memory import SharedCounters
+
+if TYPE_CHECKING:
+    from dejima.server.workers.peer_side import ChannelToWorker
+
+_decode_requests = msgpack.Decoder(RequestBatch).decode
+_decode_messages = msgpack.Decoder(list[Message]).decode
+_encode_notices = msgpack.Encoder().encode
+
+
+class AttemptRouter:
+    """The sequencer's index of a worker is one more than its index in the pool."""
+
+    def __init__(self, process: NodeProcess, peer: Peer, driver: Driver, counters: SharedCounters) -> None:
+        self._process = process
+        self._sequencer = peer.workers
+        self._driver = driver
+        self._transport = transport = driver.transport
+        self._counters = counters
+        self._descriptor_sockets: dict[ChannelToWorker, socket.socket] = {}
+        self._links: dict[int, LinkToWorker] = {}
+        """By the sequencer's index."""
+        driver.send_channel_batches = self._send_notices
+        transport.pass_socket, transport.on_epoch_raised = self._pass_socket, self._publish_network_state
+        process.reloader.hooks.append(lambda _: self._publish_network_state())
+        process.identity.levels.listeners.add(self._publish_network_state)
+
+    def add_channel(self, channel: "ChannelToWorker", descriptor_socket: socket.socket) -> None:
+        descriptor_socket.setblocking(False)
+        self._descriptor_sockets[channel] = descriptor_socket
+        self._counters.slot_masks[channel.index] = 0
+        channel.send_urgent_message(self._create_network_state())
+
+    def remove_channel(self, channel: "ChannelToWorker") -> None:
+        self._descriptor_sockets.pop(channel, None)
+
+    def attach_worker(self, index: int, link: LinkToWorker) -> None:
+        self._links[index + 1] = link
+        self._driver.call_node(lambda _: self._sequencer.attach_worker(index + 1))
+
+    def drain_worker(self, index: int) -> bool:
+        """Return whether the worker has no attempt left."""
+        self._driver.call_node(lambda _: self._sequencer.drain_worker(index + 1))
+        return self._driver.is_stopped or self._sequencer.is_idle(index + 1)
+
+    def detach_worker(self, index: int) -> None:
+        del self._links[index + 1]
+        self._driver.call_node(lambda _: self._sequencer.detach_worker(index + 1))
+        self.handle_poll()
+
+    def handle_poll(self) -> None:
+        self._counters.is_mirror_available[0] = self._driver.may_communicate()
+        self._transport.direct.set_slot_mask(ALL_SLOTS & ~self._sequencer.slot_mask)
+
+    def handle_message(self, index: int, message: messages.AttemptMessage) -> None:
+        if type(message) is messages.Requests:
+            if (link := self._links.get(index + 1)) is not None:
+                link.adapter.store.is_recovering = False
+                self._driver.call_node(
+                    self._sequencer.handle_requests, index + 1, _decode_requests(message.batch)
+                )
+        elif type(message) is messages.RelayedFrame:
+            if self._driver.may_communicate():
+                self._transport.send_messages(message.node, _decode_messages(message.node_messages))
+        elif type(message) is messages.ReceivedFrame:
+            with suppress(ProtocolViolationError):
+                self._driver.handle_messages(message.node, _decode_messages(message.node_messages))
+
+    def _send_notices(self, batches: dict[int, Any]) -> None:
+        for index, batch in batches.items():
+            if (link := self._links.get(index)) is not None:
+                update = link.take_adapter_update()
+                link.channel.send_message(messages.Notices(Raw(_encode_notices(batch)), update))
+
+    def _create_network_state(self) -> messages.NetworkState:
+        process, direct = self._process, self._transport.direct
+        launch = LoadedFiles(process.launch, process.credentials).copy_credentials()  # type: ignore[arg-type]
+        capabilities = process.identity.levels.get_capabilities()
+        return messages.NetworkState(
+            launch, capabilities.level, capabilities.signed_order, direct.epoch, direct.node_epochs
+        )
+
+    def _publish_network_state(self) -> None:
+        for channel in self._descriptor_sockets:
+            channel.send_urgent_message(self._create_network_state())
+
+    def _pass_socket(self, slot: int, accepted_socket: socket.socket) -> None:
+        """Raise `OSError` if the slot's worker takes no more sockets."""
+        for channel, descriptor_socket in self._descriptor_sockets.items():
+            if self._counters.slot_masks[channel.index] >> slot & 1:
+                with accepted_socket:
+                    socket.send_fds(descriptor_socket, [bytes([slot])], [accepted_socket.fileno()])
+                return
+        self._transport.direct.adopt_socket(slot, accepted_socket)
