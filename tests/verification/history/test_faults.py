@@ -34,7 +34,7 @@ def draw_rounds(seed):
 def test_seed_fixes_a_schedule_with_every_kind_and_no_double_loss():
     rounds = draw_rounds(seed=1)
     assert rounds == draw_rounds(seed=1) != draw_rounds(seed=2)
-    assert {kind for faults in rounds for kind, _ in faults} == set(FaultKind)
+    assert {kind for faults in rounds for kind, _ in faults} == set(FaultKind) - {FaultKind.PAUSE_WORKER}
     assert {node for faults in rounds for kind, node in faults if kind is FaultKind.KILL_WORKER} == {"app"}
     for faults in rounds:
         owners = [node[:3] for kind, node in faults if kind in DATA_LOSS_KINDS]

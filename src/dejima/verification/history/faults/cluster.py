@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from collections import Counter
 from collections.abc import Collection, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -23,6 +24,8 @@ from dejima.verification.history.faults.relay import Link
 from dejima.verification.history.records import HistoryError
 
 WORKER_MODULE = "dejima.server.workers"
+WORKER_TIMEOUT_SECONDS = 10.0
+WORKER_POLL_SECONDS = 0.05
 
 
 class LocalCluster:
@@ -33,15 +36,15 @@ class LocalCluster:
         self.linked_nodes = [*self.manifest.witnesses, *self.manifest.peers]
         """The nodes that a partition can separate."""
         self.proxy: Proxy | None = None
+        self._worker_faults: Counter[psutil.Process] = Counter()
         self._blocked_links: Counter[Link] = Counter()
         self._delay_microseconds: Counter[Link] = Counter()
 
     def list_worker_peers(self) -> list[str]:
-        """Return the peers that have HTTP workers."""
+        """Return the peers whose files set a number of workers."""
         alliance = load_cached_alliance(self.directory)
-        return [
-            name for name in self.manifest.peers if load_peer(self.directory, alliance, name).http_workers
-        ]
+        peers = [load_peer(self.directory, alliance, name) for name in self.manifest.peers]
+        return [peer.name for peer in peers if peer.http_workers or peer.trial_workers]
 
     def list_process_names(self) -> dict[int, str]:
         """Return the name of each running node and proxy process, by pid."""
@@ -101,14 +104,31 @@ class LocalCluster:
 
     @contextmanager
     def kill_worker(self, name: str) -> Iterator[None]:
-        for child in psutil.Process(self.get_pid(name)).children():
-            with suppress(psutil.NoSuchProcess):
-                if WORKER_MODULE in child.cmdline():
-                    child.kill()
-                    break
-        else:
-            raise HistoryError(f"{name} has no HTTP worker to kill")
+        with suppress(psutil.NoSuchProcess):
+            self._select_worker(name).kill()
         yield
+
+    @contextmanager
+    def pause_worker(self, name: str) -> Iterator[None]:
+        worker = self._select_worker(name)
+        with suppress(psutil.NoSuchProcess):
+            worker.suspend()
+        yield
+        with suppress(psutil.NoSuchProcess):
+            worker.resume()
+
+    def _select_worker(self, name: str) -> psutil.Process:
+        """Return the oldest worker that has had the fewest faults. Wait for one that is being replaced."""
+        deadline = time.monotonic() + WORKER_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            with suppress(psutil.NoSuchProcess):
+                children = psutil.Process(self.get_pid(name)).children()
+                if workers := [child for child in children if WORKER_MODULE in child.cmdline()]:
+                    worker = min(workers, key=lambda each: (self._worker_faults[each], each.create_time()))
+                    self._worker_faults[worker] += 1
+                    return worker
+            time.sleep(WORKER_POLL_SECONDS)
+        raise HistoryError(f"{name} has had no worker for {WORKER_TIMEOUT_SECONDS} s")
 
     @contextmanager
     def pause_node(self, name: str) -> Iterator[None]:

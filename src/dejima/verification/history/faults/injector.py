@@ -21,6 +21,7 @@ from dejima.verification.history.faults.kinds import (
     MIRROR_KINDS,
     PARTITION_KINDS,
     POSTGRESQL_KINDS,
+    WORKER_KINDS,
     FaultKind,
 )
 from dejima.verification.history.faults.relay import Link
@@ -37,7 +38,7 @@ def list_targets(kind: FaultKind, manifest: Manifest) -> list[str]:
         return [
             name for name, peer in manifest.peers.items() if not peer.database_url.startswith(SQLITE_PREFIX)
         ]
-    if kind in (*MIRROR_KINDS, FaultKind.KILL_WORKER):
+    if kind in (*MIRROR_KINDS, *WORKER_KINDS):
         return list(manifest.peers)
     if kind in (*LINK_KINDS, *DATA_LOSS_KINDS):
         return [*manifest.witnesses, *manifest.peers]
@@ -77,6 +78,8 @@ class FaultInjector:
                 return self._end_backends(kind, node)
             case FaultKind.KILL_WORKER:
                 return cluster.kill_worker(node)
+            case FaultKind.PAUSE_WORKER:
+                return cluster.pause_worker(node)
             case FaultKind.TERMINATE:
                 return cluster.stop_nodes([node], signal.SIGTERM)
             case _:

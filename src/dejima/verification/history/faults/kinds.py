@@ -16,7 +16,9 @@ class FaultKind(StrEnum):
     TERMINATE_BACKENDS = "terminate-backends"
     """Ends some of the peer's PostgreSQL backends, mostly those that have an open transaction."""
     KILL_WORKER = "kill-worker"
-    """Kills an HTTP worker, which its peer must replace."""
+    """Kills a worker, which its peer must replace."""
+    PAUSE_WORKER = "pause-worker"
+    """Its peer replaces the worker after a long pause. A random round has it only as its required kind."""
     PAUSE = "pause"
     PARTITION = "partition"
     PARTITION_INBOUND = "partition-inbound"
@@ -37,6 +39,7 @@ SWITCHOVER = "switchover"
 
 MULTI_NODE_KINDS = (FaultKind.KILL_ALL, FaultKind.KILL_DATABASE, FaultKind.KILL_BACKEND)
 POSTGRESQL_KINDS = (FaultKind.KILL_DATABASE, FaultKind.KILL_BACKEND, FaultKind.TERMINATE_BACKENDS)
+WORKER_KINDS = (FaultKind.KILL_WORKER, FaultKind.PAUSE_WORKER)
 MIRROR_KINDS = (FaultKind.EMPTY_MIRROR, FaultKind.OLD_MIRROR)
 DATA_LOSS_KINDS = (FaultKind.EMPTY_DISK, FaultKind.OLD_DISK, *MIRROR_KINDS)
 PARTITION_KINDS = tuple(kind for kind in FaultKind if kind.startswith(FaultKind.PARTITION))

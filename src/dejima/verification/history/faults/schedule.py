@@ -14,6 +14,7 @@ from dejima.verification.history.faults.kinds import (
     DATA_LOSS_KINDS,
     LINK_KINDS,
     MULTI_NODE_KINDS,
+    WORKER_KINDS,
     FaultKind,
 )
 from dejima.verification.history.files import Recorder
@@ -36,10 +37,11 @@ def draw_round(
     worker_peers: Collection[str] = (),
 ) -> Round:
     targets = {kind: list_targets(kind, manifest) for kind in FaultKind}
-    if worker_peers:
-        targets[FaultKind.KILL_WORKER] = list(worker_peers)
-    else:
+    targets |= {kind: list(worker_peers) for kind in WORKER_KINDS}
+    if not worker_peers:
         del targets[FaultKind.KILL_WORKER]
+    if required_kind is not FaultKind.PAUSE_WORKER:
+        del targets[FaultKind.PAUSE_WORKER]
     faults: Round = []
     if required_kind is not None:
         if not targets.get(required_kind):
