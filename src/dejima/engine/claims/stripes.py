@@ -9,6 +9,8 @@ from typing import NamedTuple
 _INDEX_PARAMETER, _COUNT_PARAMETER = "_claim_stripe_index", "_claim_stripe_count"
 ROTATION_SECONDS = 0.05
 """A worker has one stripe for this long. Otherwise every claim would scan the rows of an idle worker."""
+ATTEMPT_ROTATION_SECONDS = 1.0
+"""For workers that know only their own locks: a claim is applied before another one has its stripe."""
 
 
 class StripeOwner(NamedTuple):
@@ -16,6 +18,7 @@ class StripeOwner(NamedTuple):
 
     worker_index: int = 0
     worker_count: int = 1
+    rotation_seconds: float = ROTATION_SECONDS
 
     def bind_stripe(self, now: float) -> dict[str, int]:
         """Return the parameters of `build_stripe_condition`. All workers must read `now` from one clock.
@@ -24,7 +27,7 @@ class StripeOwner(NamedTuple):
         owner reaches that stripe.
         """
         stripe_count = 2 * self.worker_count
-        stripe_index = (2 * self.worker_index + int(now / ROTATION_SECONDS)) % stripe_count
+        stripe_index = (2 * self.worker_index + int(now / self.rotation_seconds)) % stripe_count
         return {_INDEX_PARAMETER: stripe_index, _COUNT_PARAMETER: stripe_count}
 
 

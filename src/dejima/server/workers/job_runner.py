@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, cast
 
-from dejima.engine.claims.stripes import StripeOwner
+from dejima.engine.claims.stripes import ROTATION_SECONDS, StripeOwner
 from dejima.engine.interface import Step
 from dejima.engine.jobs import Apply, CaptureStep, Job, RunLargeStep, RunTrials, TrialJob
 from dejima.engine.reconfigurable_database import ManagedDatabase
@@ -45,6 +45,7 @@ class WorkerJobRunner(JobRunner):
         self.links: list[LinkToWorker] = []
         """To the workers that take jobs."""
         self.draining_links: list[LinkToWorker] = []
+        self.rotation_seconds = ROTATION_SECONDS
         self._set_concurrency = set_concurrency
 
     def add_link(self, link: LinkToWorker) -> None:
@@ -65,7 +66,7 @@ class WorkerJobRunner(JobRunner):
     def _divide_work(self) -> None:
         self._set_concurrency(1 + len(self.links))  # The server runs one job while the workers compute.
         for index, link in enumerate(self.links):
-            link.stripe_owner = StripeOwner(index, len(self.links))
+            link.stripe_owner = StripeOwner(index, len(self.links), self.rotation_seconds)
 
     def start_job(self, job: Job, on_result: OnResult) -> None:
         if type(job) is Apply:

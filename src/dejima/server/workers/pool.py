@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Protocol, cast
 
 from dejima.config.cores import IdleCoreMeter
 from dejima.config.launch import PeerLaunch
+from dejima.engine.claims.stripes import ATTEMPT_ROTATION_SECONDS
 from dejima.errors import DejimaError
 from dejima.frontends import limits
 from dejima.frontends.certificate import copy_client_key
@@ -71,6 +72,7 @@ class WorkerPool:
         self._attempts = None
         if self._max_trial_count and launch.has_attempt_workers:
             self._attempts = AttemptRouter(process, peer, driver, self._counters)
+            cast(WorkerJobRunner, driver.job_runner).rotation_seconds = ATTEMPT_ROTATION_SECONDS
         self._state = PeerState()
         self._rules_version: int | None = None
         self._adapter: PostgresqlDatabase | None = None
