@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from dejima.config.model import RejectRule, Share
 from dejima.model.transactions import Status
-from dejima.protocol.membership.absence import MAX_RETRY_COUNT
+from dejima.protocol.membership.absence_avoidance import MAX_RETRY_COUNT
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.messages import Ping
 from dejima.verification.simulation.disk_faults import DiskFaults

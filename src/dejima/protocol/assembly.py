@@ -63,6 +63,7 @@ class PeerAssembly(AttemptHost):
     _consensus: Consensus
     _attempts: LoggedAttemptTable
     _delivery: LoggedDelivery
+    _absences: AbsenceTracker
 
     def __init__(
         self,
@@ -141,13 +142,13 @@ class PeerAssembly(AttemptHost):
         self._absent_members = AbsentMemberTable(clock, jobs, locks, runner, fencing, apply_queue)
         self._absences = AbsenceTracker(
             roster,
-            clock,
             outbox,
-            estimator,
             detector,
-            links,
             groups,
             attempts,
+            clock,
+            estimator,
+            links,
             self._absent_members,
             self._handlers,
         )
@@ -306,7 +307,8 @@ class PeerAssembly(AttemptHost):
             self._groups,
             self._history,
             self._order,
-            self._absent_members,
+            self._links,
+            self._absences,
             participant,
             self._coordinator,
             router,

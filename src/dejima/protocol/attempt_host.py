@@ -30,7 +30,7 @@ from dejima.protocol.interface import MessageHandlers
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.absence import AbsenceTracker
+from dejima.protocol.membership.absence_avoidance import AbsenceAvoider
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import Tracker
@@ -51,7 +51,7 @@ class AttemptHost:
     _order: TimestampOrder
     _attempts: AttemptTable
     _delivery: Delivery
-    _absences: AbsenceTracker
+    _absences: AbsenceAvoider
     _transfer: DeltaTransfer
 
     def __init__(
@@ -71,10 +71,13 @@ class AttemptHost:
         self._jobs = JobQueue(outbox)
         self._history = CommitHistory(position)
         self._runner = TrialRunner(clock, outbox, self._jobs, self._history, self._locks, estimator)
-        self._links = LinkMonitor(roster, clock, outbox)
-        self._detector = FailureDetector(roster, clock, outbox, self._links)
+        self._links, self._detector = self._create_monitors()
         self._groups = Groups(roster, outbox, group_records, suspended_members)
         self._view = WitnessView(roster, self._detector)
+
+    def _create_monitors(self) -> tuple[LinkMonitor, FailureDetector]:
+        links = LinkMonitor(self._roster, self._clock, self._outbox)
+        return links, FailureDetector(self._roster, self._clock, self._outbox, links)
 
     def _assemble_roles(
         self,

@@ -99,7 +99,10 @@ class LinkMonitor:
         """Ping a node whose vote was late, unless another ping has just been sent."""
         if self._clock.now > self._last_demand_time + _PING_INTERVAL_SECONDS:
             self.record_demand()
-            self._outbox.send(node, Ping(self._clock.now))
+            self._send_sample_ping(node)
+
+    def _send_sample_ping(self, node: str) -> None:
+        self._outbox.send(node, Ping(self._clock.now))
 
     def record_own_vote(self, seconds: float) -> None:
         """This peer took `seconds` from a delta to its durable vote, without waiting for another attempt."""
@@ -119,8 +122,10 @@ class LinkMonitor:
 
     def record_delta_age(self, node: str, seconds: float) -> None:
         """A delta took `seconds` by the clock of `node`. That is a round trip sooner than a pong can tell."""
-        if not _LONG_ROUND_TRIP_SECONDS / 2 <= seconds < self._unreachable_seconds:
-            return
+        if _LONG_ROUND_TRIP_SECONDS / 2 <= seconds < self._unreachable_seconds:
+            self._record_old_delta(node, seconds)
+
+    def _record_old_delta(self, node: str, seconds: float) -> None:
         self.record_demand()
         if node not in self.slow_links:
             self._add_sample(

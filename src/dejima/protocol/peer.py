@@ -27,7 +27,7 @@ from dejima.protocol.sequencer.apply_queue import QueuedCommit
 from dejima.protocol.sequencer.locks import LockOwner
 from dejima.protocol.transactions.sessions import Session
 from dejima.protocol.transactions.transaction import Transaction
-from dejima.protocol.workers.channel_messages import FailedOver, Unreachable
+from dejima.protocol.workers.channel_messages import FailedOver
 
 
 class Peer(PeerAssembly):
@@ -130,7 +130,6 @@ class Peer(PeerAssembly):
 
     def handle_unreachable(self, node: str, now: float) -> None:
         self._detector.handle_connection_failure(node)
-        self.workers.broadcast_notice(Unreachable(node))
 
     def handle_failover(self, node: str, now: float) -> None:
         self._clock.set_time(now)

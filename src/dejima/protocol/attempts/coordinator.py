@@ -40,7 +40,7 @@ from dejima.protocol.identifiers import BOOT_SHIFT, PRIVATE_BIT, AttemptId
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.absence import AbsenceTracker
+from dejima.protocol.membership.absence_avoidance import AbsenceAvoider
 from dejima.protocol.membership.labels import GroupsByLabel, get_group_name
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import (
@@ -126,7 +126,7 @@ class Coordinator:
     _participant: Participant
     _delivery: Delivery
     _round_grants: RoundGrants
-    _absences: AbsenceTracker
+    _absences: AbsenceAvoider
 
     def __post_init__(self) -> None:
         self._groups = GroupsByLabel()

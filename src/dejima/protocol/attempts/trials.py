@@ -10,7 +10,7 @@ from dejima.protocol.attempts import pipeline
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.steps import StepBuilder, Steps
-from dejima.protocol.membership.absence import AbsenceTracker
+from dejima.protocol.membership.absence_avoidance import AbsenceAvoider
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.suspension.writes import list_group_locks
 from dejima.protocol.membership.tracking import Tracker
@@ -59,7 +59,7 @@ class AttemptTrials:
     _tracker: Tracker | None
     """None in a worker, which runs only while the tracker is disabled."""
     _steps: StepBuilder
-    _absences: AbsenceTracker
+    _absences: AbsenceAvoider
     _groups: Groups
     _sequencer: RemoteSequencer | None
     """None in the main process."""

@@ -1,34 +1,17 @@
-"""Tracks the absent members, and keeps the claims of putbacks away from their rows.
+"""Tracks the absent members and the rows of theirs that claims skip, for all processes of a peer."""
 
-A claim's rows are skipped once an attempt that took them has failed for an unavailable member. The attempt's
-coordinator then repeats the write, up to the `Header.retry_limit` that the claiming peer has set.
-"""
-
-from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+from collections.abc import Collection, Container
 from dataclasses import dataclass, field
-from typing import Protocol
 
-from dejima.engine.absent_members import ABSENT_MEMBER_LOCK
-from dejima.engine.interface import SkippedRows, Step, Trial
+from dejima.engine.interface import SkippedRows
 from dejima.engine.jobs import LockEstimator
-from dejima.model.changes import READ, LockKey
-from dejima.model.transactions import Status
-from dejima.protocol.attempts.coordinator_state import AbortReason, CoordinatorState, Failed, StepsRefused
-from dejima.protocol.attempts.participant_state import ParticipantState
-from dejima.protocol.attempts.table import AttemptTable
+from dejima.model.changes import LockKey
 from dejima.protocol.clock import TICK_SECONDS, Clock
 from dejima.protocol.links import LinkMonitor
-from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.absence_avoidance import AbsenceAvoider, AbsenceReport
+from dejima.protocol.membership.absent_member_table import AbsentMemberTable
 from dejima.protocol.membership.plan import RETAINED_SUFFIX
-from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Unavailable
-from dejima.protocol.outbox import Outbox
 
-MAX_RETRY_COUNT = 16
-"""Of a write whose claims keep meeting an unavailable member, which it may need with any row."""
-_READER_RETRY_COUNT = 3
-"""Of a write that reads the table, because its coordinator may find an outage before this peer does."""
 _RECOVERY_TICKS = round(5 / TICK_SECONDS)
 """A member stays absent until it has answered for this long, so one that flaps is not chosen again."""
 _PROBE_INTERVAL_TICKS = 25
@@ -46,99 +29,25 @@ class _Absence:
     groups: set[str] = field(default_factory=set)
 
 
-class AbsentRows(Protocol):
-    """See `AbsentMemberTable`."""
-
-    is_read_by_rules: bool
-    stored_reasons: Mapping[str, str]
-
-    def set_rows(self, reasons: Mapping[str, str]) -> None: ...
-
-
 @dataclass(eq=False)
-class AbsenceTracker:
-    _roster: Roster
+class AbsenceTracker(AbsenceAvoider):
     _clock: Clock
-    _outbox: Outbox
     _estimator: LockEstimator
-    _detector: FailureDetector
     _links: LinkMonitor
-    _groups: Groups
-    _attempts: AttemptTable
-    _table: AbsentRows
+    _table: AbsentMemberTable
     _senders: Container[str]
     """The nodes that have sent a message to this boot."""
 
     def __post_init__(self) -> None:
-        self.skipped_rows: SkippedRows | None = None
-        """Replaced at each change, so an attempt can keep the one that it began with."""
-        self.has_table_readers = False
+        super().__post_init__()
         self._absences: dict[str, _Absence] = {}
+        self.absent_members = self._absences.keys()
         self._neighbors: set[str] = set()
         self._lasting_reasons: dict[str, str] = {}
         """Of the evicted and the suspended members, which no answer makes present."""
         self._groups.listeners.append(self._handle_reconfiguration)
         self._groups.suspension_listeners.append(self._handle_reconfiguration)
         self._clock.add_timer(self._handle_tick, self._has_recovering_member)
-
-    def record_trial(self, participation: ParticipantState, steps: Sequence[Step], trial: Trial) -> None:
-        """Lock the table for `trial`, and let its write be repeated if another attempt may avoid a member."""
-        if trial.skippable_keys:
-            participation.skippable_keys = trial.skippable_keys
-        retry_limit = MAX_RETRY_COUNT if trial.skippable_keys else 0
-        reads_table = self.has_table_readers and any(step.incoming or step.prediction for step in steps)
-        if reads_table:
-            trial.locks[ABSENT_MEMBER_LOCK] = READ
-        elif not retry_limit:
-            return
-        members = self._find_absent_receivers(participation, trial) if self._is_anyone_absent() else []
-        if reads_table and not all(member in self._table.stored_reasons for member in members):
-            retry_limit = MAX_RETRY_COUNT
-        elif reads_table and not members:
-            retry_limit = max(retry_limit, _READER_RETRY_COUNT)
-        participation.header.retry_limit = max(participation.header.retry_limit, retry_limit)
-
-    def _is_anyone_absent(self) -> bool:
-        return bool(self._absences or self._detector.unreachable)
-
-    def _find_absent_receivers(self, participation: ParticipantState, trial: Trial) -> list[str]:
-        """Return the absent members that `trial` needs, and skip its rows if one is unreachable."""
-        groups = {group for step in trial.steps for group in step.changes}
-        members = self._list_members(groups)
-        for member in filter(self._detector.is_unreachable, members):
-            self._set_reason(member, "unreachable")
-            self._skip_claimed_rows(participation, member, groups)
-        return [member for member in members if member in self._absences]
-
-    def announce_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:
-        """Collect the retry limit, and name an unavailable member to the participants before `Finished`."""
-        header = attempt.participation.header
-        header.retry_limit = max([header.retry_limit, *(vote.retry_limit for vote in attempt.votes.values())])
-        match reason:
-            case Failed(refusal) | StepsRefused({0: refusal}) if refusal.status is Status.UNAVAILABLE:
-                header.retry_limit *= refusal.peer != self._roster.name
-                if header.retry_limit:
-                    self._announce_member(attempt, refusal.peer)
-
-    def _announce_member(self, attempt: CoordinatorState, member: str) -> None:
-        message, name = Unavailable(attempt.participation.header.number, member), self._roster.name
-        self.handle_unavailable(name, message)
-        neighbors = self._list_members(attempt.participation.cascade.checksums)
-        for peer in sorted({*attempt.votes, *neighbors} - {name, member}):
-            self._outbox.send(peer, message)
-
-    def handle_unavailable(self, sender: str, message: Unavailable) -> None:
-        participation, member = self._attempts.participations.get((sender, message.number)), message.member
-        is_other_peer = member != self._roster.name and member in self._roster.alliance.peers
-        if participation and is_other_peer and (participation.skippable_keys or self.has_table_readers):
-            if member in self._roster.listed_peers:
-                self._detector.probe_node(member)
-            groups = [group for output in participation.cascade.outputs for group in output.groups]
-            self._skip_claimed_rows(participation, member, groups)
-
-    def _list_members(self, groups: Iterable[str]) -> list[str]:
-        states = self._groups.states
-        return sorted({member for group in groups if group in states for member in states[group].others})
 
     def _add_absence(self, member: str) -> _Absence:
         if (absence := self._absences.get(member)) is None:
@@ -147,12 +56,15 @@ class AbsenceTracker:
         absence.end_tick = self._clock.tick + absence.recovery_ticks
         return absence
 
-    def _skip_claimed_rows(
-        self, participation: ParticipantState, member: str, groups: Collection[str]
-    ) -> None:
-        """`groups` are those that the attempt has changed here."""
+    def get_stored_members(self) -> Collection[str]:
+        return self._table.stored_reasons
+
+    def record_absence(self, report: AbsenceReport) -> None:
+        member, groups = report.member, report.groups
+        if report.is_unreachable:
+            self._set_reason(member, "unreachable")
         absence = self._add_absence(member)
-        if not participation.skippable_keys:
+        if report.claimed_keys is None:
             return
         absence.recovery_ticks, absence.end_tick = _RECOVERY_TICKS, self._clock.tick + _RECOVERY_TICKS
         absence.groups.update(group for group in groups if self._groups.has_member(group, member))
@@ -161,10 +73,9 @@ class AbsenceTracker:
             for name, record in self._groups.records.items()
             if record.retained and member in record.retained.definition.members
         )
-        if participation.header.batch is None:  # A batch does not tell which step has claimed which row.
-            absence.keys.update(dict.fromkeys(participation.skippable_keys))
-            while len(absence.keys) > _MAX_KEY_COUNT:
-                del absence.keys[next(iter(absence.keys))]
+        absence.keys.update(dict.fromkeys(report.claimed_keys))
+        while len(absence.keys) > _MAX_KEY_COUNT:
+            del absence.keys[next(iter(absence.keys))]
         self._update_skipped_rows()
 
     def _set_reason(self, member: str, reason: str) -> None:

@@ -4,15 +4,16 @@ A *handle* is the worker's number for one of its `ParticipantState` objects. Eit
 it no longer knows. These messages never leave the peer, so they have no protocol level.
 """
 
-from collections.abc import Mapping
 from enum import IntEnum
 
 from msgspec import Struct
 
 from dejima.config.model import Alliance
+from dejima.engine.interface import SkippedRows
 from dejima.model.changes import LockSet
 from dejima.protocol.attempts.revision_drafts import RevisionDraft
 from dejima.protocol.consensus.witness_messages import CommitRecord
+from dejima.protocol.membership.absence_avoidance import AbsenceReport
 from dejima.protocol.messages import Delta, Header, Message
 from dejima.protocol.records import GroupRecord
 
@@ -106,12 +107,37 @@ class Return(_Message, tag=10):
 
 
 class Probe(_Message, tag=11):
-    """These nodes owe the worker a pong."""
+    """See `FailureDetector.probe_node`."""
 
-    nodes: list[str]
+    node: str
 
 
-Request = Forwarded | Open | Lock | Pin | Unpin | Prepare | RaiseBound | Propose | Discard | Return | Probe
+class LateMessage(_Message, tag=12):
+    """See `LinkMonitor.record_delta_age` or, for a vote, `LinkMonitor.sample_node`."""
+
+    node: str
+    delta_age_seconds: float | None
+
+
+class MemberNeeded(_Message, tag=13):
+    report: AbsenceReport
+
+
+Request = (
+    Forwarded
+    | Open
+    | Lock
+    | Pin
+    | Unpin
+    | Prepare
+    | RaiseBound
+    | Propose
+    | Discard
+    | Return
+    | Probe
+    | LateMessage
+    | MemberNeeded
+)
 
 
 class RequestBatch(Struct, array_like=True, gc=False):
@@ -214,22 +240,25 @@ class Redirect(_Message, tag=31):
     handle: int
 
 
-class Unreachable(_Message, tag=32):
-    """See `Node.handle_unreachable`."""
-
-    node: str
-
-
 class FailedOver(_Message, tag=33):
     """See `Node.handle_failover`."""
 
     node: str
 
 
-class AbsentMembers(_Message, tag=34):
-    """See `AbsentMemberTable.stored_reasons`."""
+class Health(_Message, tag=34):
+    """The attributes of the sequencer's `FailureDetector`, `LinkMonitor` and `AbsenceTracker`."""
 
-    reasons: Mapping[str, str]
+    unreachable: dict[str, bool]
+    slow_nodes: dict[str, float]
+    slow_links: dict[str, float]
+    threshold_seconds: float
+    own_round_trip_ms: int
+    skipped_rows: SkippedRows | None
+    absent_members: list[str]
+    stored_members: list[str]
+    silent_ticks: dict[str, int] = {}
+    """Of the `unreachable` nodes. Their increase alone causes no notice."""
 
 
 Notice = (
@@ -246,9 +275,8 @@ Notice = (
     | Applied
     | Ended
     | Redirect
-    | Unreachable
     | FailedOver
-    | AbsentMembers
+    | Health
 )
 
 

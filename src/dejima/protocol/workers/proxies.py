@@ -1,6 +1,6 @@
 """A worker's stand-ins for the components that only the main process has."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from dejima.protocol.attempts.table import AttemptTable
@@ -85,14 +85,3 @@ class WorkerDelivery(Delivery):
 
     def _release_attempt(self, number: int) -> None:
         """The sequencer has got the same confirmations."""
-
-
-@dataclass(eq=False)
-class WorkerAbsentRows:
-    """Implements `AbsentRows`."""
-
-    is_read_by_rules: bool = False
-    stored_reasons: Mapping[str, str] = field(default_factory=dict)
-
-    def set_rows(self, reasons: Mapping[str, str]) -> None:
-        """The sequencer probes the same members, and writes the table by its own findings."""

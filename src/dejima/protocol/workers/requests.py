@@ -122,6 +122,11 @@ class RequestServer:
     def _recall_attempt(self, attempt: RemoteAttempt) -> None:
         """Have the main process evaluate `attempt`, or else the next attempt of its write."""
         self._router.retain_write(attempt.header)
+        if (
+            attempt.header.coordinator == self._roster.name
+            and attempt.attempt_id in self._consensus.instances
+        ):
+            return  # `Ended` would tell its worker that the witnesses have chosen the abort.
         if attempt.is_validated or attempt.header.coordinator == self._roster.name:
             self._adopt_attempt(attempt, channel.Ended(attempt.handle))
         else:

@@ -1,9 +1,11 @@
 """The main process's side of all its workers: starts and stops them, and exchanges their batches."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
+
+from msgspec.structs import replace
 
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.participant import Participant
@@ -12,11 +14,11 @@ from dejima.protocol.consensus.consensus import Consensus
 from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.consensus.witness_view import WitnessView
 from dejima.protocol.interface import MessageHandlers, ProtocolViolationError
+from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.absent_member_table import AbsentMemberTable
+from dejima.protocol.membership.absence import AbsenceTracker
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Pong
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.history import CommitHistory
 from dejima.protocol.sequencer.ordering import TimestampOrder
@@ -49,7 +51,8 @@ class Sequencer:
     _groups: Groups
     _history: CommitHistory
     _order: TimestampOrder
-    _absent_members: AbsentMemberTable
+    _links: LinkMonitor
+    _absences: AbsenceTracker
     _participant: Participant
     _coordinator: Coordinator
     _router: AttemptRouter
@@ -64,7 +67,8 @@ class Sequencer:
         self._configuration: tuple[object, ...] | None = None
         """That of the started workers, or None while none may run."""
         self._is_assigning = False
-        self._absent_reasons: Mapping[str, str] = {}
+        self._health = self._create_health()
+        """As it was last sent."""
         self._uninstalled_handlers: tuple[MessageHandlers, MessageHandlers] | None = None
 
     def connect_peer(
@@ -89,8 +93,6 @@ class Sequencer:
             self._coordinator.create_number = partial(
                 create_attempt_number, self._fencing.create_identifier, 0
             )
-            for each in handlers:
-                each[Pong] = self._handle_pong
             self._view.on_new_stamp = lambda *arguments: self.broadcast_notice(channel.Forwarded(*arguments))
         self._history.reader_count += 1
         self.attached[index] = worker = _Worker()
@@ -127,8 +129,11 @@ class Sequencer:
             if type(request) is channel.Forwarded:
                 self._handle_forwarded(request)
             elif type(request) is channel.Probe:
-                for node in request.nodes:
-                    self._detector.probe_node(node)
+                self._detector.probe_node(request.node)
+            elif type(request) is channel.LateMessage:
+                self._record_late_message(request)
+            elif type(request) is channel.MemberNeeded:
+                self._absences.record_absence(request.report)
             elif link is not None and is_current and not self._fencing.fence_reason:
                 self._server.handle_request(link, request)
 
@@ -170,9 +175,9 @@ class Sequencer:
         if self._is_assigning != (self._participant.refusal is None and not self._consensus.is_stalled):
             self._is_assigning = not self._is_assigning
             self._assign_slots()
-        if self._absent_reasons is not (reasons := self._absent_members.stored_reasons):
-            self._absent_reasons = reasons
-            self.broadcast_notice(channel.AbsentMembers(reasons))
+        if (health := self._create_health()) != self._health:
+            self._health = health
+            self.broadcast_notice(self._add_silence(health))
         return is_stopping
 
     def _start_worker(self, index: int, worker: _Worker) -> None:
@@ -190,9 +195,8 @@ class Sequencer:
             self._groups.records.copy(),
             self._groups.suspended_members,
         )
-        worker.notices += (start, channel.AbsentMembers(self._absent_members.stored_reasons))
+        worker.notices += (start, self._add_silence(self._create_health()))
         worker.notices += (channel.Forwarded(*each) for each in self._view.stamps.items())
-        worker.notices += map(channel.Unreachable, self._detector.unreachable)
 
     def _stop_worker(self, worker: _Worker) -> None:
         if worker.link is not None:
@@ -217,7 +221,27 @@ class Sequencer:
         except ProtocolViolationError:
             self._outbox.counters["dropped_messages"] += 1
 
-    def _handle_pong(self, sender: str, pong: Pong) -> None:
-        """It may answer the ping of any process."""
-        self._detector.handle_pong(sender, pong)
-        self.broadcast_notice(channel.Forwarded(sender, pong))
+    def _record_late_message(self, request: channel.LateMessage) -> None:
+        if request.delta_age_seconds is None:
+            self._links.sample_node(request.node)
+        else:
+            self._links.record_delta_age(request.node, request.delta_age_seconds)
+
+    def _create_health(self) -> channel.Health:
+        links, absences = self._links, self._absences
+        return channel.Health(
+            self._detector.unreachable.copy(),
+            links.slow_nodes,
+            links.slow_links,
+            links.threshold_seconds,
+            links.own_round_trip_ms,
+            absences.skipped_rows,
+            [*absences.absent_members],
+            [*absences.get_stored_members()],
+        )
+
+    def _add_silence(self, health: channel.Health) -> channel.Health:
+        tick, probes = self._clock.tick, self._detector.probes
+        return replace(
+            health, silent_ticks={node: tick - probes[node].first_ping_tick for node in health.unreachable}
+        )

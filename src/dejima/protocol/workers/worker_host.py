@@ -5,7 +5,6 @@ from random import Random
 from typing import Any
 
 from dejima.engine.jobs import LockEstimator
-from dejima.protocol import messages
 from dejima.protocol.attempt_host import AttemptHost
 from dejima.protocol.attempts.coordinator_state import Interrupted
 from dejima.protocol.attempts.participant_state import Failure, ParticipantState
@@ -14,24 +13,25 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.witness_messages import CommitRecord, IncarnationVector, WatchReply
 from dejima.protocol.identifiers import PRIVATE_BIT, AttemptId
 from dejima.protocol.interface import Effects, MessageHandlers, ProtocolViolationError
-from dejima.protocol.membership.absence import AbsenceTracker
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Batch, Delta
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.workers import channel_messages as channel
 from dejima.protocol.workers import slots
-from dejima.protocol.workers.proxies import WorkerAbsentRows, WorkerBoot, WorkerDelivery, WorkerProposer
+from dejima.protocol.workers.health import WorkerAbsences, WorkerDetector, WorkerLinks
+from dejima.protocol.workers.proxies import WorkerBoot, WorkerDelivery, WorkerProposer
 from dejima.protocol.workers.worker_attempts import WorkerAttempt, WorkerAttemptTable
 
 _PRIVATE_RANGE_SHIFT = 32
-_PROBE_REPORT_TICKS = 3
-"""A node that answers sooner need not concern the sequencer."""
 
 
 class WorkerHost(AttemptHost):
     _attempts: WorkerAttemptTable
     _consensus: WorkerProposer
+    _links: WorkerLinks
+    _detector: WorkerDetector
+    _absences: WorkerAbsences
 
     def __init__(
         self,
@@ -46,10 +46,10 @@ class WorkerHost(AttemptHost):
         roster, clock = Roster(start.name, start.alliance), Clock(now)
         roster.protocol_level = start.protocol_level
         roster.listed_peers = dict.fromkeys(start.listed_peers, "").keys()
+        self._requests = requests
         super().__init__(roster, clock, estimator, start.groups, start.suspended_members, position)
         outbox, detector, groups = self._outbox, self._detector, self._groups
         self.slot_mask = 0
-        self._requests = requests
         self._forwarded: RecentMap[AttemptId, bool] = RecentMap(4096)
         """The attempts that the sequencer assigns, because it has got one of their deltas."""
         self._fencing = boot = WorkerBoot(start.boot, set(start.alliance.witness_sets))
@@ -59,28 +59,14 @@ class WorkerHost(AttemptHost):
             roster, clock, outbox, self._locks, self._runner, boot, requests
         )
         self._delivery = WorkerDelivery(roster, clock, outbox, self._order, attempts, requests)
-        self._absent_rows = WorkerAbsentRows()
-        self._absences = AbsenceTracker(
-            roster,
-            clock,
-            outbox,
-            estimator,
-            detector,
-            self._links,
-            groups,
-            attempts,
-            self._absent_rows,
-            start.alliance.peers,
-        )
+        self._absences = WorkerAbsences(roster, outbox, detector, groups, attempts, requests)
+        self._absences.has_table_readers = estimator.reads_absent_members()
         self._transfer = DeltaTransfer(clock, outbox, random, detector, groups, attempts)
         self._assemble_roles(random, attempts, {}, None, attempts)
         self._participant.add_transferred_steps = self._add_transferred_steps
         self._coordinator.private_count = PRIVATE_BIT // 2 + (start.worker_index << _PRIVATE_RANGE_SHIFT)
-        groups.notify_listeners()
-        clock.add_timer(self._report_probes)
         self._handlers: MessageHandlers = {
             **self._create_attempt_handlers(),
-            messages.Pong: detector.handle_pong,
             WatchReply: self._coordinator.handle_watch_reply,
             IncarnationVector: self._view.handle_stamp,
         }
@@ -96,12 +82,13 @@ class WorkerHost(AttemptHost):
             channel.Applied: attempts.handle_applied,
             channel.Ended: self._handle_ended,
             channel.Redirect: self._handle_redirect,
-            channel.Unreachable: lambda notice: detector.handle_connection_failure(notice.node),
             channel.FailedOver: lambda notice: self._handle_failover(notice.node),
-            channel.AbsentMembers: lambda notice: setattr(
-                self._absent_rows, "stored_reasons", notice.reasons
-            ),
+            channel.Health: self._handle_health,
         }
+
+    def _create_monitors(self) -> tuple[WorkerLinks, WorkerDetector]:
+        links = WorkerLinks(self._roster, self._clock, self._outbox, self._requests)
+        return links, WorkerDetector(self._roster, self._clock, self._outbox, links, self._requests)
 
     def set_time(self, now: float) -> None:
         if now != self._clock.wall_time:
@@ -174,13 +161,12 @@ class WorkerHost(AttemptHost):
             and not (attempt_id in self._forwarded or attempt_id in self._attempts.finished)
             and slots.get_slot(sender, self._roster.name, delta) is not None
             and attempt_id[0] != self._roster.name
+            and sender not in self._detector.unreachable  # The sequencer must learn of its return.
             and self._groups.get_common_group(delta.group, sender).accepts_delta(delta)
             and bool(self.slot_mask >> slots.select_evaluation_slot(delta, self._estimator) & 1)
         )
 
     def _handle_delta(self, sender: str, delta: Delta, handover_count: int) -> None:
-        if self._detector.unreachable or self._detector.unprobed:
-            self._detector.handle_contact(sender)
         self._attempts.handover_count = handover_count
         self._participant.handle_delta(sender, delta)
         attempt = self._attempts.participations.get((delta.header.coordinator, delta.header.number))
@@ -244,16 +230,7 @@ class WorkerHost(AttemptHost):
     def _forward_deltas(self, attempt: WorkerAttempt) -> None:
         self._requests.extend(channel.Forwarded(sender, delta) for sender, delta in attempt.deltas)
 
-    def _report_probes(self) -> None:
-        """The sequencer reports unreachable nodes to operators, and writes `dejima_absent_member`."""
-        tick, probes = self._clock.tick, self._detector.probes
-        if probes and tick % _PROBE_REPORT_TICKS == 0:
-            nodes = [
-                node
-                for node, probe in probes.items()
-                if probe.first_ping_tick + _PROBE_REPORT_TICKS
-                <= tick
-                <= probe.last_demand_tick + _PROBE_REPORT_TICKS
-            ]
-            if nodes:
-                self._requests.append(channel.Probe(nodes))
+    def _handle_health(self, health: channel.Health) -> None:
+        self._links.set_health(health)
+        self._detector.set_health(health)
+        self._absences.set_health(health)
