@@ -1,6 +1,6 @@
 /*
  * The commit order: timestamp agreement with floors and leads, together with lock waits, wounds and pipelining.
- * Follows ordering.py, locks.py and the coordinator's handlers for floors and wounds.
+ * Follows ordering.py, floors.py, locks.py and the coordinator's handlers for floors and wounds.
  *
  * Safety: every peer exposes commits in (timestamp, attempt) order, also across a restart from its mirror.
  * Progress: every attempt is applied or discarded everywhere, without any timeout.
@@ -171,6 +171,15 @@ end:
         fi;
         requested_floor = 0
     }
+#if FLOOR_STEP
+    /* FloorPublisher. It also sends the timestamp of a commit record, once that has been proposed. */
+    :: d_step { IS_PREPARED && requested_floor + granted_floor == 0 && ATTEMPT.outcome != ABORTED ->
+        granted_floor = ATTEMPT.timestamp;
+#ifdef PUSH_CLOCK_AFTER_PROPOSAL
+        granted_floor = granted_floor + (ATTEMPT.outcome == COMMITTED -> FLOOR_STEP : 0)
+#endif
+    }
+#endif
     :: d_step { granted_floor != 0 ->
         PEER.lower_bounds[attempt] = MAX(PEER.lower_bounds[attempt], granted_floor);
         granted_floor = 0
@@ -200,8 +209,18 @@ end:
 }
 
 proctype Coordinator(byte attempt) {
+#if FLOOR_STEP
+    bool has_raised_floor;
+#endif
 end:
     do
+#if FLOOR_STEP
+    /* The floor follows the coordinator's clock, which may be ahead of every proposal. */
+    :: d_step { ATTEMPT.outcome == COLLECTING && !has_raised_floor ->
+        ATTEMPT.timestamp = ATTEMPT.timestamp + FLOOR_STEP;
+        has_raised_floor = true
+    }
+#endif
     :: d_step { ATTEMPT.outcome == COLLECTING && ATTEMPT.missing_votes == 0 ->
         ATTEMPT.outcome = COMMITTED;
         ATTEMPT.is_wounded = false

@@ -1,5 +1,6 @@
 from dejima.config.model import Settings
 from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Promise
 from dejima.protocol.messages import Decision, Delta, Floor, Vote, VoteType
 from dejima.verification.simulation.actions import AnnotateItem, CopyItem, UpdateItem
 from tests.protocol.scenarios import LayoutScenario
@@ -68,6 +69,7 @@ def test_hazard_15_retried_wide_write_keeps_its_priority_and_commits():
 def test_hazard_31_local_write_waits_for_a_decided_but_unapplied_transaction():
     scenario = LayoutScenario("ab:0 bc:1")
     scenario.hold_messages((Decision, Floor), sender="c")
+    scenario.hold_messages(Promise, sender="b")  # A seal would give b that decision.
     scenario.submit_transaction("c", UpdateItem(10))
     scenario.wait_for_message(Decision, sender="c")
     scenario.submit_transaction("a", UpdateItem(0))
@@ -92,17 +94,21 @@ def test_writes_that_read_each_others_rows_are_serializable():
     assert sorted(scenario.get_values("a") + scenario.get_values("a", item_id=10)) == [2, 4]
 
 
-def test_later_revision_does_not_commit_below_the_first_proposal_after_slow_decisions():
+def test_later_revision_does_not_commit_below_the_first_proposal_after_a_lead():
     scenario = LayoutScenario("ab:0 bc:0 ac:1")
     short_path, long_path = (scenario.hold_messages(Delta, sender=name, receiver="c") for name in "ab")
     scenario.submit_transaction("a", UpdateItem(0), UpdateItem(10))
     scenario.run_for(0.03)
+    links = scenario.nodes["c"].node._links
+    links.slow_nodes, links.slow_links = {"a": 0.2}, {"a": 0.2}
     scenario.release_messages(short_path)
     scenario.wait_for_message(Vote, sender="c", vote_type=VoteType.YES)
-    scenario.nodes["c"].node._clock.typical_seconds = 0.05
+    links.slow_nodes, links.slow_links = {}, {}
     scenario.release_messages(long_path)
     scenario.wait_for_message(Decision, receiver="c")
 
-    first_vote = scenario.list_messages(Vote, sender="c")[0]
+    first_vote, *_, last_vote = scenario.list_messages(Vote, sender="c")
+    assert last_vote.revision != first_vote.revision
+    assert last_vote.proposal >= first_vote.proposal > last_vote.clock
     assert scenario.list_messages(Decision)[0].timestamp >= first_vote.proposal
     scenario.heal_and_check()

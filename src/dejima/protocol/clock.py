@@ -49,6 +49,7 @@ class Clock:
         self._tick_conditions: list[Callable[[], object]] = []
         self._last_true_condition: Callable[[], object] = bool
         self._alarms: list[Alarm] = []
+        self._alarm_handlers: list[tuple[Alarm, Callable[[], None]]] = []
         self._is_ticking = True
 
     def add_timer(self, handler: Callable[[], None], needs_ticks: Callable[[], object] | None = None) -> None:
@@ -65,9 +66,12 @@ class Clock:
         """Return the time until which a write's wait is due to a failover, and does not count as overload."""
         return max(self.failover_end_time, self.standby_wait_time)
 
-    def create_alarm(self) -> Alarm:
-        self._alarms.append(Alarm())
-        return self._alarms[-1]
+    def create_alarm(self, handler: Callable[[], None] | None = None) -> Alarm:
+        """`run_timers` calls `handler` while the alarm is due, so that must set a later time."""
+        self._alarms.append(alarm := Alarm())
+        if handler is not None:
+            self._alarm_handlers.append((alarm, handler))
+        return alarm
 
     def set_time(self, wall_time: float) -> None:
         if wall_time < self.wall_time:
@@ -76,9 +80,14 @@ class Clock:
         self.now = wall_time + self._clock_offset
 
     def run_timers(self) -> bool:
-        """Count a tick, call the handlers and return True, if a tick is due."""
+        """Call the handlers of the due alarms, and those of a due tick. Return whether any was due."""
+        has_due_alarm = False
+        for alarm, handler in self._alarm_handlers:
+            if self.now >= alarm.time:
+                has_due_alarm = True
+                handler()
         if self.now < self.next_tick_time or not self._is_ticking:
-            return False
+            return has_due_alarm
         self.next_tick_time = self.now + TICK_SECONDS
         self.tick += self._next_tick_count
         self._last_tick_time, self._next_tick_count = self.now, 1

@@ -75,6 +75,10 @@ class Header(_Message):
     """How often a write may be repeated for an unavailable member. Peers that can avoid one set it."""
     may_transfer: bool = False
     """Whether a receiver of the coordinator's first deltas may run the writes in a batch of its own."""
+    lead_microseconds: int = 0
+    """How long after `timestamp` the coordinator expects to propose the commit."""
+    may_seal_early: bool = False
+    """Whether an abort costs only a retry, so that one unanswered `FloorRequest` justifies a seal."""
 
 
 class Delta(_Message, tag=1):
@@ -189,6 +193,8 @@ class Vote(_Message, tag=2):
     """Of transferred writes, those that the sender takes part in."""
     last_withheld_step: int = 0
     """Of a `WAITING` vote, the highest index of a step with changes that the sender withholds or defers."""
+    needs_floors: bool = False
+    """The sender has so many attempts that this one would delay a commit once `proposal` is outdated."""
 
 
 class Decision(_Message, tag=3):
@@ -271,7 +277,7 @@ class Floor(_Message, tag=10):
     number: int
     timestamp: int
     is_lead: bool = False
-    """Nobody has requested it: the attempt is known to be slow."""
+    """The attempt is known to need a slow node."""
 
 
 class Ping(_Message, tag=13):

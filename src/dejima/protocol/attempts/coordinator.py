@@ -23,6 +23,7 @@ from dejima.protocol.attempts.coordinator_state import (
     Yielded,
 )
 from dejima.protocol.attempts.executor import Executor
+from dejima.protocol.attempts.floors import FloorPublisher
 from dejima.protocol.attempts.leads import Leads
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.participant_state import ParticipantState
@@ -136,6 +137,7 @@ class Coordinator:
         """Of those that wait in another peer's queue. It may lag a tick behind."""
         self._proposed: dict[int, CoordinatorState] = {}
         self.leads = Leads(self._clock, self._outbox, self._links, self._order)
+        self._floors = FloorPublisher(self._clock, self._outbox, self._links, self._order)
         self.create_number: Callable[[], int] = self._fencing.create_identifier
         self.private_count = 0
         """The counter of private attempt numbers. Each worker begins it in a range of its own."""
@@ -201,6 +203,7 @@ class Coordinator:
         header.may_transfer = self._roster.alliance.settings.contention_queues and _may_transfer(
             participation
         )
+        self._floors.complete_header(attempt)
         participation.start_tick = self._clock.tick
         if participation.trace:
             participation.trace.votes = ReplyTrace(self._clock)
@@ -256,6 +259,8 @@ class Coordinator:
             return
         if vote.vote_type is VoteType.ABORTED:
             attempt.record_vote(sender, vote, self._groups)  # It keeps its locks until told of the abort.
+            if not vote.refusals:
+                self._floors.handle_seal(attempt)
             self.abort_attempt(
                 attempt, Failed(vote.refusals[0], vote.failed_steps) if vote.refusals else Interrupted()
             )
@@ -264,6 +269,8 @@ class Coordinator:
         else:
             self._record_vote(attempt, sender, vote)
             self._evaluate(attempt)
+            if vote.needs_floors and attempt.phase is CoordinatorPhase.COLLECTING:
+                self._floors.handle_vote(attempt, sender)
 
     def handle_watch_reply(self, sender: str, reply: WatchReply) -> None:
         attempt = self.collecting.get(reply.number)
@@ -314,13 +321,14 @@ class Coordinator:
 
     def handle_floor_request(self, sender: str, request: FloorRequest) -> None:
         if (attempt := self.collecting.get(request.number)) is not None:
-            attempt.floor = max(attempt.floor, request.timestamp)
+            attempt.floor = max(attempt.floor, request.timestamp, self._order.read_clock())
             if seconds := self._get_slowest_round_trip(attempt):
                 start_timestamp = attempt.participation.header.timestamp
                 attempt.floor = max(attempt.floor, start_timestamp + int(seconds * 1e6))
         elif (attempt := self._proposed.get(request.number)) is None:
             self._delivery.answer_query(sender, request.number)
             return
+        attempt.has_floor_request |= sender != self._roster.name
         self._outbox.send(sender, Floor(request.number, attempt.floor))
 
     def _handle_tick(self) -> None:
@@ -561,7 +569,7 @@ class Coordinator:
         if participation.trace:
             participation.trace.enter_phase("witnesses")
         self._proposed[header.number] = self.collecting.pop(header.number)
-        attempt.floor = max(attempt.floor, *[vote.proposal for vote in votes.values()])
+        self._floors.handle_proposal(attempt)
         record = CommitRecord(attempt.floor, {peer: vote.revision for peer, vote in votes.items()})
         self._consensus.decide_attempt(
             participation.attempt_id, header.incarnations, record, self._handle_decided
@@ -581,10 +589,12 @@ class Coordinator:
         attempt = self._proposed.pop(attempt_id[1])
         if record is None:
             self._outbox.counters["sealed_attempts"] += 1
+            self._floors.handle_seal(attempt)
             self._announce_abort(attempt, Interrupted())
             return
         attempt.enter_phase(CoordinatorPhase.ENDED)
         self._outbox.counters["committed_attempts"] += 1
+        self._floors.handle_commit(attempt)
         self.leads.record_slow_nodes(attempt)
         origins = [peer for peer, vote in attempt.votes.items() if vote.has_clients]
         self._delivery.deliver_commit(attempt_id, record, origins)

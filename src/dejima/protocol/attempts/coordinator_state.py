@@ -124,6 +124,10 @@ class CoordinatorState:
     """Whether some vote has been conditional."""
     watch: WatchQuorum | None = None
     floor: int = 0
+    sent_floors: dict[str, int] = field(default_factory=dict)
+    """The last floor that `FloorPublisher` has sent to each voter."""
+    has_floor_request: bool = False
+    proposal_time: float = 0.0
     progress_tick: int = 0
     """When a participant last reported that it is still working."""
     is_wounded: bool = False

@@ -27,7 +27,9 @@ class Leads:
 
     def announce_lead(self, attempt: CoordinatorState, sender: str, vote: Vote) -> None:
         """Pass the lead of `vote` on to the earlier voters, or theirs on to `sender`."""
-        if vote.proposal > max(vote.clock, attempt.floor) + _MIN_LEAD_MICROSECONDS:
+        header = attempt.participation.header
+        expected_timestamp = header.timestamp + header.lead_microseconds
+        if vote.proposal > max(vote.clock, attempt.floor, expected_timestamp) + _MIN_LEAD_MICROSECONDS:
             self._links.record_lead((vote.proposal - vote.clock) / 1e6)
             self._announce_floor(attempt, vote.proposal, attempt.votes)
         elif 0 < vote.proposal < attempt.floor - _MIN_LEAD_MICROSECONDS:
@@ -35,7 +37,8 @@ class Leads:
 
     def extend_lead(self, attempt: CoordinatorState, round_trip_seconds: float) -> None:
         """Send a floor before a lead ends, because a request for it would cross this peer's slow link."""
-        proposals = [vote.proposal for vote in attempt.votes.values() if vote.proposal > vote.clock]
+        votes = attempt.votes.values()
+        proposals = [vote.proposal for vote in votes if vote.proposal > vote.clock + _MIN_LEAD_MICROSECONDS]
         if proposals and max(attempt.floor, min(proposals)) < self._order.read_clock(
             1.5 * round_trip_seconds
         ):

@@ -62,7 +62,8 @@ class LoggedAttemptTable(AttemptTable):
         """Give `draft` its number and its proposal. The numbers of a peer's revisions rise in log order."""
         attempt_id, commit = participation.attempt_id, draft.commit
         proposal = max(
-            self._order.create_proposal(draft.start_timestamp, draft.lead_seconds), draft.min_proposal
+            self._order.create_proposal(draft.start_timestamp, draft.expected_timestamp, draft.lead_seconds),
+            draft.min_proposal,
         )
         if draft.key_changes:
             commit.results.append(create_entry(proposal, commit.transaction_id, draft.key_changes))

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import islice
 
 from dejima.engine.amendments.versions import decode_version
 from dejima.model.transactions import Refusal
@@ -40,6 +41,8 @@ from dejima.protocol.transactions.transaction import Transaction
 SLOW_ATTEMPT_TICKS = 3
 _NEIGHBOUR_PROBE_TICKS = 4
 _PROGRESS_INTERVAL_TICKS = 5
+_MIN_BUSY_COUNT = 4
+"""With fewer prepared attempts, requesting a floor when one is needed takes fewer messages."""
 _BACKLOG_COUNT = 256
 """With this many open attempts, slow ones are checked once per progress interval instead of each tick."""
 
@@ -217,12 +220,21 @@ class Participant:
             vote.conditions = participation.list_conditions()
             vote.proposal = self._attempts.get_min_proposal(participation)
         vote.clock = self._order.read_clock()
+        vote.needs_floors = self._is_busy()
         if header.batch is not None and header.batch.is_transferred:
             vote.steps = tuple(participation.execution.results)
         elif header.batch is not None and not header.batch.host:
             vote.step_mask = sum([1 << index for index in participation.execution.results])
         participation.vote_record_count = self._outbox.record_count
         self._outbox.call_when_durable(self._release_vote, participation, vote)
+
+    def _is_busy(self) -> bool:
+        """Only shared attempts have revisions, so the result discloses no private write."""
+        participations = self._attempts.participations
+        if len(participations) < _MIN_BUSY_COUNT:
+            return False
+        prepared = (each for each in participations.values() if each.revisions)
+        return next(islice(prepared, _MIN_BUSY_COUNT - 1, None), None) is not None
 
     def _release_vote(self, participation: ParticipantState, vote: Vote) -> None:
         if participation.vote_count == 1 and not participation.has_waited:

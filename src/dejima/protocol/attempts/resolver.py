@@ -42,12 +42,22 @@ class Resolver:
     def __post_init__(self) -> None:
         self.participant: Participant
         """It is built later, so that its timer skips the attempts that this one has ended."""
+        self._order.on_unanswered_request = self._seal_early
         self._clock.add_timer(self._handle_tick, lambda: self._transactions.unacknowledged)
 
     def handle_stalled(self, sender: str, message: Stalled) -> None:
         attempt_id = (sender, message.number)
         if self._fencing.is_registered and not self._attempts.is_decided(attempt_id):
             self._seal_attempt(self._attempts.participations[attempt_id])
+
+    def _seal_early(self, attempt_id: AttemptId) -> None:
+        """Commits wait for an attempt whose coordinator has not answered a request for a floor."""
+        participation = self._attempts.participations[attempt_id]
+        header = participation.header
+        is_cheap = not (header.round_trip_ms or get_size_allowance(participation.cascade.get_row_count()))
+        if header.may_seal_early and is_cheap and attempt_id not in self._consensus.instances:
+            self._outbox.counters["early_seals"] += 1
+            self._seal_attempt(participation)
 
     def _handle_tick(self) -> None:
         clock = self._clock

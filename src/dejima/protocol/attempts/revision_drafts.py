@@ -21,6 +21,8 @@ class RevisionDraft(msgspec.Struct, array_like=True, gc=False):
     key_changes: list[KeyChanges]
     groups: tuple[str, ...]
     start_timestamp: int
+    expected_timestamp: int
+    """When the coordinator expects to propose the commit."""
     lead_seconds: float
     min_proposal: int = 0
     key_digests: dict[str, bytes] | None = None
@@ -33,7 +35,14 @@ def create_draft(
     header, cascade = participation.header, participation.cascade
     commit, outcomes = build_commit(participation, execution, participation.attempt_id)
     key_changes = list(_iterate_key_changes(participation, execution))
-    draft = RevisionDraft(commit, key_changes, tuple(cascade.checksums), header.timestamp, lead_seconds)
+    draft = RevisionDraft(
+        commit,
+        key_changes,
+        tuple(cascade.checksums),
+        header.timestamp,
+        header.timestamp + header.lead_microseconds,
+        lead_seconds,
+    )
     if cascade.key_digests or (header.batch is not None and header.batch.tickets):
         draft.key_digests = _collect_key_digests(participation, execution)
     return draft, outcomes

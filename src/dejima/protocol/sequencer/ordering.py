@@ -2,11 +2,13 @@
 
 Safety needs that a proposal exceeds every timestamp that its peer has released for apply, and those of its
 pipelined predecessors, and is not below that of an earlier revision. The rest makes timestamps predict the
-order in which decisions arrive, so that few commits wait (journal/ordering-waits.md, journal/leads.md).
+order in which decisions arrive, so that few commits wait (journal/pushed-floors.md, journal/leads.md).
 """
 
 import heapq
 import math
+from collections.abc import Callable
+from dataclasses import dataclass
 
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
@@ -16,15 +18,26 @@ from dejima.protocol.outbox import Outbox
 
 _LEAD_FACTOR = 1.1
 _MAX_LEAD_SECONDS = 1.5
-_SLOW_FACTOR = 1.25
-_SLOW_MARGIN_SECONDS = 0.002
+_OVERDUE_FACTOR = 2
+"""A blocker is overdue, and a request unanswered, after this many times the usual lag of a decision."""
+_OVERDUE_MARGIN_SECONDS = 0.002
+_EARLY_SEAL_FRACTION = 1 / 12
+"""Of `seal_timeout_ms`, the least time for which a coordinator may leave a request for a floor unanswered."""
 _FLOOR_RETRY_SECONDS = 0.1
-_MAX_FLOOR_LEAD_SECONDS = 0.1
-"""A floor lies as far in the future as its attempt is late, so that it is not requested for every commit."""
+MAX_FLOOR_LEAD_SECONDS = 0.1
+"""A floor lies half as far in the future as its attempt is late, so that a stalled attempt needs few."""
 _MIN_CLOCK_OFFSET_SECONDS = 5
 """Leads and small clock errors cause a lower offset. Correcting that would only disorder commit times."""
 _MAX_LOCAL_LAG_SECONDS = 5
 """An attempt that stays undecided for longer no longer keeps the times of local commits before its own."""
+
+
+@dataclass(slots=True)
+class _FloorRequest:
+    floor: int
+    retry_time: float
+    answer_deadline: float
+    """Infinite once the coordinator has answered, or `on_unanswered_request` has been called."""
 
 
 class TimestampOrder:
@@ -44,8 +57,11 @@ class TimestampOrder:
         self._decided: list[tuple[int, AttemptId]] = []
         self._vote_times: dict[AttemptId, float] = {}
         self._leading: set[AttemptId] = set()
-        self._floor_requests: dict[AttemptId, tuple[float, int]] = {}
-        """The time and the floor of each request that has not been granted."""
+        self._floor_requests: dict[AttemptId, _FloorRequest] = {}
+        """The requests that have not been granted."""
+        self.on_unanswered_request: Callable[[AttemptId], None] = lambda _: None
+        self._lag_seconds = 0.0
+        """A moving average of how long after its timestamp a decision arrives, or 0.0 without a sample."""
         self.blocking_ticks: dict[AttemptId, int] = {}
         """The tick of the first of those requests."""
         self._has_new_blockers = False
@@ -65,7 +81,7 @@ class TimestampOrder:
 
     def create_local_timestamp(self) -> int:
         """Return the time of a commit without other peers, between those of the shared ones around it."""
-        timestamp = min(self.read_clock(-self._clock.typical_seconds / 2), self._find_lowest_timestamp())
+        timestamp = min(self.read_clock(), self._find_lowest_timestamp())
         self._last_local = max(
             int(timestamp),
             self._last_local,
@@ -84,17 +100,17 @@ class TimestampOrder:
         if (skew := timestamp - int(self._clock.now * 1e6)) > self._skew:
             self._skew, self._has_new_blockers = skew, True
 
-    def create_proposal(self, start_timestamp: int, lead_seconds: float) -> int:
-        """Propose the attempt's start, as its other participants do, unless it has arrived late.
+    def create_proposal(self, start_timestamp: int, expected_timestamp: int, lead_seconds: float) -> int:
+        """Propose the present or, if other attempts are undecided, the coordinator's `expected_timestamp`.
 
         An attempt whose decision will take `lead_seconds` gets that time, so that later attempts precede it.
         """
         self.observe_clock(start_timestamp)
-        offset_seconds = (
-            min(_LEAD_FACTOR * lead_seconds, _MAX_LEAD_SECONDS) or -self._clock.typical_seconds / 2
-        )
         return max(
-            self.released_timestamp + 1, self._last_local, start_timestamp, self.read_clock(offset_seconds)
+            self.released_timestamp + 1,
+            self._last_local,
+            expected_timestamp if self._lower_bounds else 0,
+            self.read_clock(min(_LEAD_FACTOR * lead_seconds, _MAX_LEAD_SECONDS)),
         )
 
     def add_proposal(self, attempt_id: AttemptId, proposal: int, has_lead: bool = False) -> None:
@@ -120,6 +136,8 @@ class TimestampOrder:
     def add_decision(self, attempt_id: AttemptId, timestamp: int) -> None:
         if attempt_id not in self._leading:
             self._clock.record_decision_time(self._clock.now - self._vote_times[attempt_id])
+            if (lag_seconds := (self.read_clock() - timestamp) / 1e6) >= 0:
+                self._record_lag(lag_seconds)
         self.remove_proposal(attempt_id)
         self.observe_clock(timestamp - int(_MAX_LEAD_SECONDS * 1e6))
         heapq.heappush(self._decided, (timestamp, attempt_id))
@@ -135,9 +153,11 @@ class TimestampOrder:
         self.raise_bound(attempt_id, floor.timestamp)
         if floor.is_lead and attempt_id in self._lower_bounds:
             self._leading.add(attempt_id)
-        if attempt_id in self._floor_requests and floor.timestamp >= self._floor_requests[attempt_id][1]:
-            del self._floor_requests[attempt_id], self.blocking_ticks[attempt_id]
-            self._has_new_blockers = True
+        if (request := self._floor_requests.get(attempt_id)) is not None:
+            request.answer_deadline = math.inf
+            if floor.timestamp >= request.floor:
+                del self._floor_requests[attempt_id], self.blocking_ticks[attempt_id]
+                self._has_new_blockers = True
 
     def has_attempt_below_barrier(self) -> bool:
         return self._find_lowest_timestamp() < self.barrier
@@ -153,7 +173,7 @@ class TimestampOrder:
         if not decided:
             return ready
         # An earlier release would pass the lead on to every later proposal.
-        due_timestamp = self.read_clock(self._clock.typical_seconds)
+        due_timestamp = self.read_clock(self._get_overdue_seconds())
         lowest_bound = min((self.barrier, due_timestamp + 1, *self._lower_bounds.values()))
         while decided and decided[0][0] < lowest_bound:
             ready.append(heapq.heappop(decided))
@@ -172,23 +192,50 @@ class TimestampOrder:
         return ready
 
     def _request_floors(self, blocked_timestamp: int) -> None:
-        """Ask only about slow blockers. The others are decided sooner than a request would be answered."""
-        now, slow_seconds = self._clock.now, _SLOW_FACTOR * self._clock.typical_seconds + _SLOW_MARGIN_SECONDS
-        for attempt_id, lower_bound in self._lower_bounds.items():
-            if lower_bound > blocked_timestamp:
-                continue
-            coordinator, slow_time = attempt_id[0], self._vote_times[attempt_id] + slow_seconds
-            if attempt_id in self._floor_requests:
-                due_time = self._floor_requests[attempt_id][0] + _FLOOR_RETRY_SECONDS + slow_seconds
+        """Ask only about overdue blockers. The others get a decision or a floor sooner than an answer."""
+        now, timestamp = self._clock.now, self.read_clock()
+        overdue_seconds = self._get_overdue_seconds()
+        blockers = [each for each in self._lower_bounds.items() if each[1] <= blocked_timestamp]
+        for attempt_id, lower_bound in blockers:
+            is_own = attempt_id[0] == self._roster.name
+            if (request := self._floor_requests.get(attempt_id)) is not None:
+                self._check_answer(attempt_id, request)
+                due_time = request.retry_time
             else:
-                due_time = now if coordinator == self._roster.name else slow_time
+                due_time = now if is_own else now + (lower_bound - timestamp) / 1e6 + overdue_seconds
             if now < due_time:
                 self._alarm.time = min(self._alarm.time, due_time)
                 continue
-            lead_seconds = min(now - slow_time - slow_seconds / 2, _MAX_FLOOR_LEAD_SECONDS)
-            floor = max(blocked_timestamp + 1, self.read_clock(lead_seconds))
-            self._floor_requests[attempt_id] = now, floor
+            late_seconds = now - self._vote_times[attempt_id] - self._clock.typical_seconds
+            floor = max(blocked_timestamp + 1, self.read_clock(min(late_seconds / 2, MAX_FLOOR_LEAD_SECONDS)))
+            deadline = now + self._get_answer_timeout() if self._lag_seconds and not is_own else math.inf
+            retry_time = now + _FLOOR_RETRY_SECONDS + overdue_seconds
+            self._floor_requests[attempt_id] = _FloorRequest(floor, retry_time, deadline)
+            self._alarm.time = min(self._alarm.time, deadline, retry_time)
             self.blocking_ticks.setdefault(attempt_id, self._clock.tick)
-            self._outbox.send(coordinator, FloorRequest(attempt_id[1], floor))
-            if coordinator != self._roster.name:
-                self._outbox.counters["floor_requests"] += 1
+            self._outbox.send(attempt_id[0], FloorRequest(attempt_id[1], floor))
+            self._outbox.counters["floor_requests"] += not is_own
+
+    def _record_lag(self, seconds: float) -> None:
+        """Outliers are clipped, so that one stall does not delay the detection of the next."""
+        if not self._lag_seconds:
+            self._lag_seconds = min(seconds, MAX_FLOOR_LEAD_SECONDS)
+        else:
+            self._lag_seconds += (min(seconds, 3 * self._lag_seconds + 0.001) - self._lag_seconds) / 16
+
+    def _get_overdue_seconds(self) -> float:
+        return _OVERDUE_FACTOR * self._lag_seconds + _OVERDUE_MARGIN_SECONDS
+
+    def _get_answer_timeout(self) -> float:
+        seal_seconds = self._roster.alliance.settings.seal_timeout_ms / 1000
+        return max(_OVERDUE_FACTOR * self._lag_seconds, _EARLY_SEAL_FRACTION * seal_seconds)
+
+    def _check_answer(self, attempt_id: AttemptId, request: _FloorRequest) -> None:
+        now, margin_seconds = self._clock.now, self._get_answer_timeout() / 2
+        if now > request.answer_deadline + margin_seconds:  # This peer has stalled, and may not have read it.
+            request.answer_deadline = now + margin_seconds
+        elif now >= request.answer_deadline:
+            request.answer_deadline = math.inf
+            if attempt_id not in self._leading:
+                self.on_unanswered_request(attempt_id)
+        self._alarm.time = min(self._alarm.time, request.answer_deadline)
