@@ -295,6 +295,7 @@ class PeerAssembly(AttemptHost):
             attempts,
             delivery,
             router,
+            self._needs_all_trials,
         )
         self.workers = Sequencer(
             roster,
@@ -314,19 +315,22 @@ class PeerAssembly(AttemptHost):
             router,
             self._request_server,
             self._is_steady,
+            self._needs_all_trials,
         )
 
     def _is_steady(self) -> bool:
-        """Return whether no start, reconfiguration, schema change or database outage is in progress."""
+        """Return whether no start, change of the rules or outage of the database is in progress."""
         return self._fencing.is_current and not (
             self._fencing.fence_reason
-            or self._tracker.is_enabled
             or self._groups.unstarted
             or self._runner.is_paused
             or self._jobs.is_reopening()
-            or self._locks.has_exclusive_owner()
             or self._links.has_database_problem()
         )
+
+    def _needs_all_trials(self) -> bool:
+        """Return whether a reconfiguration must see each trial, or may be about to change the schema."""
+        return self._tracker.is_enabled or self._locks.has_exclusive_owner()
 
     def _dispatch_message(self, sender: str, message: Any) -> None:
         try:

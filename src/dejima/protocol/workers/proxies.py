@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec import structs
+
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.consensus import DecisionCallback
@@ -57,9 +59,10 @@ class WorkerProposer:
         self.instances[attempt_id] = record, on_decided
         self._send_proposal(attempt_id, record)
 
-    def finish_instance(self, attempt_id: AttemptId, *, is_committed: bool) -> None:
+    def finish_instance(self, attempt_id: AttemptId, timestamp: int | None) -> None:
+        """`timestamp` is None for an abort. The sequencer may have raised it for a floor."""
         record, on_decided = self.instances.pop(attempt_id)
-        on_decided(attempt_id, record if is_committed else None)
+        on_decided(attempt_id, None if timestamp is None else structs.replace(record, timestamp=timestamp))
 
 
 class WorkerDelivery(Delivery):

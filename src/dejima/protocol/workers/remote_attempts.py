@@ -39,7 +39,7 @@ class RemoteAttempt(ParticipantState):
     Decisions, seals and the apply treat it like any other, and it passes their results on to the worker.
     """
 
-    __slots__ = ("handle", "handover_count", "is_validated", "link")
+    __slots__ = ("floor", "handle", "handover_count", "is_validated", "link")
     is_remote = True
 
     def __init__(
@@ -50,6 +50,8 @@ class RemoteAttempt(ParticipantState):
         """None once the worker has no more part in it."""
         self.handle = handle
         self.handover_count = handover_count
+        self.floor = 0
+        """If the worker coordinates it, the lowest timestamp with which it may be proposed."""
         self.is_validated = False
         """The worker may have sent deltas, or votes that depend on a trial."""
         self.vote_count = handover_count + 1 << HANDOVER_SHIFT  # This process votes only to abort it.

@@ -16,7 +16,7 @@ from dejima.protocol.contention.hot_keys import HotKeys
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Delta
+from dejima.protocol.messages import Delta, Floor, FloorRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import Prepared
 from dejima.protocol.sequencer.history import CommitHistory
@@ -47,6 +47,7 @@ class RequestServer:
     _attempts: LoggedAttemptTable
     _delivery: LoggedDelivery
     _router: AttemptRouter
+    _needs_all_trials: Callable[[], bool]
 
     def __post_init__(self) -> None:
         self._attempt_handlers: dict[type, Callable[[WorkerLink, RemoteAttempt, Any], None]] = {
@@ -79,13 +80,28 @@ class RequestServer:
         self._router.retain_write(delta.header)
         self._router.route_delta(sender, delta)
 
+    def handle_floor_request(
+        self, route_request: Callable[[str, FloorRequest], None], sender: str, request: FloorRequest
+    ) -> None:
+        """Answer this peer's own order at once, so that a slow worker delays no other commit here."""
+        name = self._roster.name
+        attempt = self._attempts.participations.get((name, request.number))
+        if sender != name or type(attempt) is not RemoteAttempt:
+            return route_request(sender, request)
+        if not (attempt.is_decided or attempt.attempt_id in self._consensus.instances):
+            attempt.floor = max(attempt.floor, request.timestamp)
+        self._outbox.send(name, Floor(request.number, attempt.floor))
+
     def close_link(self, link: WorkerLink, *, has_failed: bool) -> None:
         """Take over the attempts of a worker, which may still run. `has_failed` may be due to one of them."""
         link.is_open = False
         for attempt in list(link.attempts.values()):
             if has_failed:
                 self._router.retain_write(attempt.header)
-            self._adopt_attempt(attempt, None)
+            if has_failed or not self._may_move(attempt):
+                self._adopt_attempt(attempt, None)
+            else:
+                self._move_attempt(attempt, None)
         for handle in list(link.pinned_latches):
             self._release_latches(link, handle)
         links = self._router.confirming_links
@@ -110,8 +126,12 @@ class RequestServer:
             self._router.set_target(attempt_id, None, max(request.handover_count, ASSIGNED_HANDOVER_COUNT))
             link.notices.append(channel.Redirect(request.handle))
 
+    def _may_move(self, attempt: RemoteAttempt) -> bool:
+        """Return whether the worker has all inputs of `attempt`, and has sent no result of them."""
+        return not attempt.is_validated and attempt.header.coordinator != self._roster.name
+
     def _move_attempt(self, attempt: RemoteAttempt, target: WorkerLink | None) -> None:
-        """Forget `attempt`, which has had no valid trial, so that its deltas begin it again at `target`."""
+        """Forget `attempt`, so that its deltas begin it again at `target`."""
         attempt.detach(channel.Redirect(attempt.handle))
         attempt.trace = None
         self._attempts.discard_attempt(attempt)
@@ -127,7 +147,7 @@ class RequestServer:
             and attempt.attempt_id in self._consensus.instances
         ):
             return  # `Ended` would tell its worker that the witnesses have chosen the abort.
-        if attempt.is_validated or attempt.header.coordinator == self._roster.name:
+        if not self._may_move(attempt):
             self._adopt_attempt(attempt, channel.Ended(attempt.handle))
         else:
             self._move_attempt(attempt, None)
@@ -157,6 +177,8 @@ class RequestServer:
 
     def _handle_lock(self, link: WorkerLink, attempt: RemoteAttempt, request: channel.Lock) -> None:
         """The rules are those of `TrialRunner.lock_trial`. The worker has resolved its own conflicts."""
+        if self._needs_all_trials():
+            return self._recall_attempt(attempt)
         skipped_locks = filter(None, map(link.applied_locks.get, request.skipped_handles))
         is_stale = self._history.is_stale(
             request.locks, request.snapshot_position, attempt.held_locks, skipped_locks
@@ -180,7 +202,7 @@ class RequestServer:
         if attempt.held_locks or attempt.handover_count >= _MOVED_HANDOVER_COUNT:
             return False
         targets = {each.link if type(each) is RemoteAttempt else None for each in attempt.blockers} - {link}
-        if len(targets) != 1 or attempt.header.coordinator == self._roster.name:
+        if len(targets) != 1 or not self._may_move(attempt):
             return False
         self._move_attempt(attempt, targets.pop())
         return True
@@ -235,6 +257,7 @@ class RequestServer:
     def _handle_proposal(self, link: WorkerLink, attempt: RemoteAttempt, request: channel.Propose) -> None:
         if attempt.trace:
             attempt.trace.enter_phase("witnesses")
+        attempt.floor = request.record.timestamp = max(attempt.floor, request.record.timestamp)
         on_decided = partial(self._handle_decided, attempt)
         self._consensus.decide_attempt(
             attempt.attempt_id, attempt.header.incarnations, request.record, on_decided

@@ -19,6 +19,7 @@ from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.absence import AbsenceTracker
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import FloorRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.history import CommitHistory
 from dejima.protocol.sequencer.ordering import TimestampOrder
@@ -59,6 +60,8 @@ class Sequencer:
     _server: RequestServer
     _is_steady: Callable[[], bool]
     """Returns whether the trials of the main process depend on nothing but what `Start` has."""
+    _needs_all_trials: Callable[[], bool]
+    """Returns whether workers may only finish the attempts that need no further trial."""
 
     def __post_init__(self) -> None:
         self.attached: dict[int, _Worker] = {}
@@ -90,6 +93,7 @@ class Sequencer:
         if (handlers := self._uninstalled_handlers) is not None:
             self._uninstalled_handlers = None
             self._router.install_routes(*handlers)
+            handlers[0][FloorRequest] = partial(self._server.handle_floor_request, handlers[0][FloorRequest])
             self._coordinator.create_number = partial(
                 create_attempt_number, self._fencing.create_identifier, 0
             )
@@ -172,8 +176,11 @@ class Sequencer:
             for index, worker in self.attached.items():
                 self._start_worker(index, worker)
             self._assign_slots()
-        if self._is_assigning != (self._participant.refusal is None and not self._consensus.is_stalled):
-            self._is_assigning = not self._is_assigning
+        is_assigning = not (
+            self._participant.refusal or self._consensus.is_stalled or self._needs_all_trials()
+        )
+        if is_assigning != self._is_assigning:
+            self._is_assigning = is_assigning
             self._assign_slots()
         if (health := self._create_health()) != self._health:
             self._health = health

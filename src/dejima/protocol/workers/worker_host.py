@@ -205,7 +205,7 @@ class WorkerHost(AttemptHost):
         if (attempt := self._attempts.by_handle.get(notice.handle)) is None:
             return
         if attempt.attempt_id in self._consensus.instances:
-            self._consensus.finish_instance(attempt.attempt_id, is_committed=True)
+            self._consensus.finish_instance(attempt.attempt_id, notice.timestamp)
         else:
             self._attempts.commit_revision(attempt, notice.timestamp, notice.revision)
 
@@ -214,7 +214,7 @@ class WorkerHost(AttemptHost):
             return
         coordinator, number = attempt.attempt_id
         if attempt.attempt_id in self._consensus.instances:
-            self._consensus.finish_instance(attempt.attempt_id, is_committed=False)
+            self._consensus.finish_instance(attempt.attempt_id, None)
         elif coordinator == self._roster.name:
             self._coordinator.abort_attempt(self._coordinator.collecting[number], Interrupted())
         else:
