@@ -68,6 +68,8 @@ class Participant:
     def __post_init__(self) -> None:
         self.refusal: Refusal | None = None
         """The answer to new attempts of a peer that is stopping, or that cannot apply commits."""
+        self.is_sequencer_busy = False
+        """In a worker, `is_busy` of the main process, which has the attempts of all processes."""
         self.add_transferred_steps: Callable[[ParticipantState, Batch], None]
         """See `Tickets.add_steps`."""
         self._clock.add_timer(self._handle_tick, lambda: self._attempts.participations)
@@ -220,7 +222,7 @@ class Participant:
             vote.conditions = participation.list_conditions()
             vote.proposal = self._attempts.get_min_proposal(participation)
         vote.clock = self._order.read_clock()
-        vote.needs_floors = self._is_busy()
+        vote.needs_floors = self.is_sequencer_busy or self.is_busy()
         if header.batch is not None and header.batch.is_transferred:
             vote.steps = tuple(participation.execution.results)
         elif header.batch is not None and not header.batch.host:
@@ -228,7 +230,7 @@ class Participant:
         participation.vote_record_count = self._outbox.record_count
         self._outbox.call_when_durable(self._release_vote, participation, vote)
 
-    def _is_busy(self) -> bool:
+    def is_busy(self) -> bool:
         """Only shared attempts have revisions, so the result discloses no private write."""
         participations = self._attempts.participations
         if len(participations) < _MIN_BUSY_COUNT:

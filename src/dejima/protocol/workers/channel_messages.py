@@ -286,4 +286,6 @@ class NoticeBatch(Struct, array_like=True, gc=False):
     clock: int
     typical_seconds: float
     """See `Clock`."""
+    is_busy: bool
+    """See `Participant.is_busy`."""
     notices: list[Notice]

@@ -155,6 +155,7 @@ class Sequencer:
                     self._history.position,
                     self._order.read_clock(),
                     self._clock.typical_seconds,
+                    self._participant.is_busy(),
                     worker.notices.copy(),
                 )
                 worker.notices.clear()

@@ -98,6 +98,7 @@ class WorkerHost(AttemptHost):
         self._history.position = batch.position
         self._order.observe_clock(batch.clock)
         self._clock.set_typical_seconds(batch.typical_seconds)
+        self._participant.is_sequencer_busy = batch.is_busy
 
     def handle_notice(self, notice: channel.Notice) -> None:
         self._notice_handlers[type(notice)](notice)
