@@ -136,6 +136,8 @@ limits the apps and the largest fleet, was not measured. If the finished A does 
 
 ## Plan
 
+[attempt-workers.md](attempt-workers.md) says what was built, and why it differs from this plan.
+
 ### Roles and interfaces
 
 | Role | Owns | Today's classes |
