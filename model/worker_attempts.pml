@@ -1,54 +1,55 @@
 /*
- * One attempt at a participant that has a sequencer and several workers.
+ * One attempt of another coordinator at a peer with several workers. Follows workers/requests.py, routing.py
+ * and worker_host.py.
  *
  * Safety: a vote names a durable revision, which keeps its locks until it is applied or cannot commit. A commit
- * is applied once, and is confirmed only after the database has synced it.
- * Progress: the sequencer ends with no lock, and has applied the attempt if it committed.
+ * is confirmed only after the database has synced it.
+ * Progress: the sequencer ends with no lock and no proposal, and has applied the attempt if it committed.
  *
  * Any message of another node can reach any worker, which covers every assignment of slots and every change
- * of it. The sequencer can evict a worker other than 0 at any time. That worker may continue until it stops.
+ * of it. The sequencer can detach worker 1 at any time. That worker continues to run and to vote.
  */
 #include "common.pml"
 
 #define NONE 255
-#define ADOPTED_STATE 254
-#define CHANNEL_LENGTH (MAX_MESSAGES + 3)
+#define CHANNEL_LENGTH (2 * MAX_MESSAGES + 3)
 
-mtype = { OPEN, COMMITTED, ABORTED };
+mtype = { UNDECIDED, COMMITTED, ABORTED };
 mtype = { DELTA, DECISION, FINISHED }; /* From other nodes, or forwarded. */
-mtype = { LOCK, PREPARE, DECIDE, DISCARD, HAND_OVER };
-mtype = { GRANTED, BLOCKED, REDIRECTED, DURABLE, SYNCED, ADOPT };
-mtype = { UNKNOWN, EVALUATING, LOCKING, EXECUTED, PREPARING, VOTED, RECOVERED, DECIDED, APPLIED };
+mtype = { OPEN, LOCK, PREPARE, DISCARD };
+mtype = { VALID, DURABLE, REDIRECT, ENDED };
+mtype = { UNKNOWN, EVALUATING, LOCKING, PREPARING, VOTED, DECIDED, APPLIED };
 
-/* Kind, the number that the worker gave its state of the attempt, and a revision or a worker. */
-chan requests[WORKER_COUNT] = [CHANNEL_LENGTH] of { mtype, byte, byte };
-chan replies[WORKER_COUNT] = [CHANNEL_LENGTH] of { mtype, byte, byte };
+/* Kind and handle. A notice also has a revision. */
+chan requests[WORKER_COUNT] = [CHANNEL_LENGTH] of { mtype, byte };
+chan notices[WORKER_COUNT] = [CHANNEL_LENGTH] of { mtype, byte, byte };
 
 /* The coordinator and the witnesses. */
-mtype outcome = OPEN;
+mtype outcome = UNDECIDED;
 byte voted_revisions, committed_revision, message_count;
 bool is_confirmed;
 
-/* The sequencer. */
-byte owner = NONE, owner_state, evicted_worker = NONE;
-byte last_revision, durable_revision, revisions, unsynced_state, apply_count;
-mtype apply_phase = UNKNOWN;
-bool is_locked, is_synced, has_blocked;
+/* The sequencer's `RemoteAttempt`. */
+mtype remote_phase = UNKNOWN;
+byte owner = NONE, owner_handle, revisions, unsynced_revision;
+bool is_locked, has_proposal;
 
-#ifdef OWN_BY_WORKER
-#define IS_OWNER(worker) (owner == worker)
-#else
-#define IS_OWNER(worker) (owner == worker && owner_state == number)
-#endif
+byte detached_worker = NONE, last_revision, durable_revision;
+bool is_synced, has_moved, has_discarded;
 
-inline send(channel, message_kind, message_number, message_value) {
-    assert(len(channel) < CHANNEL_LENGTH);
-    channel!message_kind, message_number, message_value
+#define IS_OWNER(worker) (owner == worker && owner_handle == handle)
+#define IS_CURRENT (handle == own_handle)
+
+inline send_request(request_kind) {
+    assert(len(requests[_pid]) < CHANNEL_LENGTH);
+    requests[_pid]!request_kind, own_handle
 }
 
-inline reply(worker, reply_kind, reply_number, reply_value) {
+inline send_notice(receiver, notice_kind, notice_handle, notice_revision) {
     if
-    :: worker != evicted_worker -> send(replies[worker], reply_kind, reply_number, reply_value)
+    :: receiver != NONE && receiver != detached_worker ->
+        assert(len(notices[receiver]) < CHANNEL_LENGTH);
+        notices[receiver]!notice_kind, notice_handle, notice_revision
     :: else
     fi
 }
@@ -58,110 +59,99 @@ inline confirm_commit() {
     is_confirmed = true
 }
 
-inline release_attempt() {
+inline detach_attempt(last_kind) {
+    send_notice(owner, last_kind, owner_handle, 0);
     owner = NONE;
-    owner_state = 0;
+    owner_handle = 0
+}
+
+inline discard_attempt(last_kind) {
+    detach_attempt(last_kind);
+    remote_phase = UNKNOWN;
     revisions = 0;
-    unsynced_state = 0;
-    is_locked = false
+    unsynced_revision = 0;
+    is_locked = false;
+    has_proposal = false
 }
 
-inline handle_request(worker) {
-    requests[worker]?kind, number, value;
+inline commit_attempt() {
     if
-    :: kind == LOCK ->
-        if
-#ifdef GRANT_SECOND_OWNER
-        :: apply_phase != UNKNOWN ->
-#else
-        :: apply_phase != UNKNOWN || owner != NONE && !IS_OWNER(worker) ->
-#endif
-            reply(worker, REDIRECTED, number, 0)
-        :: else ->
-            owner = worker;
-            owner_state = number;
-            if
-            :: is_locked = true; reply(worker, GRANTED, number, 0)
-            :: !has_blocked -> has_blocked = true; reply(worker, BLOCKED, number, 0)
-            fi
-        fi
-    :: kind == PREPARE ->
-        assert(is_locked);
-        last_revision++;
-        revisions = revisions | BIT(last_revision);
-#ifdef VOTE_BEFORE_SYNC
-        reply(worker, DURABLE, number, last_revision)
-#else
-        unsynced_state = number
-#endif
-    :: kind == DECIDE && CONTAINS(revisions, value) -> apply_phase = DECIDED; unsynced_state = 0
-    :: kind == DECIDE && !CONTAINS(revisions, value) || kind == DISCARD || kind == HAND_OVER ->
-        if
-#ifndef DISCARD_FOR_ANY_WORKER
-        :: !IS_OWNER(worker) || apply_phase != UNKNOWN
-#else
-        :: apply_phase != UNKNOWN
-#endif
-        :: else -> release_attempt()
-        fi;
-        if
-        :: kind == HAND_OVER -> reply(value, DELTA, 0, 0)
-        :: else
-        fi
-    :: kind == DELTA || kind == DECISION || kind == FINISHED ->
-        if
-#ifndef CONFIRM_BEFORE_SYNC
-        :: apply_phase != UNKNOWN
-#endif
-        :: apply_phase == UNKNOWN && owner != NONE -> reply(owner, kind, 0, 0)
-        :: else ->
-            if
-            :: kind == DECISION -> confirm_commit()
-            :: else
-            fi
-        fi
-    fi;
-    kind = 0; number = 0; value = 0
-}
-
-inline evict_worker(worker) {
-    evicted_worker = worker;
-    if
-#ifdef RESTORE_DECIDED
-    :: owner == worker && revisions != 0 -> owner = 0; owner_state = ADOPTED_STATE; reply(0, ADOPT, 0, 0)
-#elif defined(RELEASE_PREPARED)
-    :: owner == worker && apply_phase == UNKNOWN -> release_attempt()
-#else
-    :: owner == worker && apply_phase == UNKNOWN && revisions != 0 ->
-        owner = 0;
-        owner_state = ADOPTED_STATE;
-        unsynced_state = 0;
-#ifndef SKIP_ADOPTION
-        reply(0, ADOPT, 0, 0)
-#endif
-#endif
-#ifndef KEEP_UNPREPARED
-    :: owner == worker && revisions == 0 -> release_attempt()
-#endif
-    :: else
+    :: CONTAINS(revisions, committed_revision) -> remote_phase = DECIDED; has_proposal = false
+    :: else -> discard_attempt(ENDED)
     fi
 }
 
-#ifdef READ_AFTER_EVICTION
-#define HAS_REQUEST(worker) (len(requests[worker]) > 0)
+#ifdef SERVE_DECIDED
+#define IS_SERVED(worker) (IS_OWNER(worker))
 #else
-#define HAS_REQUEST(worker) (len(requests[worker]) > 0 && evicted_worker != worker)
+#define IS_SERVED(worker) (IS_OWNER(worker) && remote_phase == EVALUATING)
 #endif
+
+inline handle_request(worker) {
+    requests[worker]?kind, handle;
+    if
+    :: kind == OPEN && remote_phase != UNKNOWN ->
+#ifdef REPLACE_OWNER
+        discard_attempt(ENDED);
+#endif
+        send_notice(worker, REDIRECT, handle, 0)
+    :: kind == OPEN && remote_phase == UNKNOWN -> remote_phase = EVALUATING; owner = worker; owner_handle = handle
+    :: kind == LOCK && IS_SERVED(worker) ->
+        if
+        :: is_locked = true; send_notice(worker, VALID, handle, 0)
+#ifdef MOVE_WITH_LOCKS
+        :: !has_moved ->
+#else
+        :: !has_moved && !is_locked ->
+#endif
+            has_moved = true;
+            discard_attempt(REDIRECT)
+        fi
+    :: kind == PREPARE && IS_SERVED(worker) ->
+        assert(is_locked);
+        last_revision++;
+        revisions = revisions | BIT(last_revision);
+        has_proposal = true;
+#ifdef VOTE_BEFORE_LOG_SYNC
+        send_notice(worker, DURABLE, handle, last_revision)
+#else
+        unsynced_revision = last_revision
+#endif
+    :: kind == DISCARD && IS_SERVED(worker) -> owner = NONE; discard_attempt(ENDED)
+    :: kind == DELTA && remote_phase == EVALUATING -> send_notice(owner, DELTA, 0, 0)
+    :: kind == DELTA && remote_phase == UNKNOWN -> send_notice((has_moved -> 0 : 1), DELTA, 0, 0)
+    :: kind == DECISION && remote_phase == EVALUATING -> commit_attempt()
+#ifdef CONFIRM_BEFORE_SYNC
+    :: kind == DECISION && remote_phase != EVALUATING -> confirm_commit()
+#else
+    :: kind == DECISION && remote_phase == UNKNOWN -> confirm_commit()
+#endif
+    :: kind == FINISHED && remote_phase == EVALUATING -> discard_attempt(ENDED)
+    :: else
+    fi;
+    kind = 0; handle = 0
+}
 
 active [WORKER_COUNT] proctype Worker() {
     mtype phase = UNKNOWN, kind;
-    byte state_count, state_number, number, value;
-    bool has_revision, has_late_delta;
+    byte handle_count, own_handle, handle, revision;
+    bool has_late_delta, has_voted;
 end:
     do
+    :: atomic { phase == EVALUATING -> send_request(LOCK); phase = LOCKING }
+    /* A batch of a range has taken the attempt's place. */
+#ifdef DISCARD_AFTER_VOTE
+    :: atomic { (phase == LOCKING || phase == PREPARING) && !has_discarded ->
+#else
+    :: atomic { (phase == LOCKING || phase == PREPARING) && !has_discarded && !has_voted ->
+#endif
+        send_request(DISCARD);
+        has_discarded = true;
+        phase = UNKNOWN; own_handle = 0; has_late_delta = false; has_voted = false
+    }
     :: atomic {
         if
-        :: replies[_pid]?kind, number, value
+        :: notices[_pid]?kind, handle, revision
         :: message_count < MAX_MESSAGES ->
             message_count++;
             if
@@ -169,122 +159,106 @@ end:
             :: outcome == COMMITTED -> kind = DECISION
             :: outcome == ABORTED || is_confirmed -> kind = FINISHED
             fi
-        :: phase == EVALUATING || phase == EXECUTED || phase == VOTED || phase == RECOVERED -> kind = OPEN
         fi;
-#ifdef MATCH_REPLY_BY_ATTEMPT
-        number = state_number;
-#endif
         if
-        /* The trial ends, the worker votes, or a timeout makes it seal. */
-        :: kind == OPEN && phase == EVALUATING ->
-            send(requests[_pid], LOCK, state_number, 0);
-            phase = LOCKING
-        :: kind == OPEN && phase == EXECUTED ->
-            send(requests[_pid], PREPARE, state_number, 0);
-            phase = PREPARING;
-            has_revision = true
-        :: kind == OPEN && has_revision ->
-            outcome = (outcome == OPEN -> ABORTED : outcome);
-            if
-            :: outcome == COMMITTED -> goto decide
-            :: else -> goto discard
-            fi
-        :: kind == OPEN && !has_revision -> goto discard
-
-        :: kind == DELTA && phase == UNKNOWN -> state_count++; state_number = state_count; phase = EVALUATING
-        :: kind == DELTA && (phase == EXECUTED || phase == VOTED) -> phase = EVALUATING
+        :: kind == DELTA && phase == UNKNOWN && handle_count < MAX_MESSAGES ->
+            handle_count++;
+            own_handle = handle_count;
+            send_request(OPEN);
+            phase = EVALUATING
+        :: kind == DELTA && phase == VOTED -> phase = EVALUATING
         :: kind == DELTA && (phase == LOCKING || phase == PREPARING) -> has_late_delta = true
 #ifdef CONFIRM_IN_WORKER
         :: kind == DECISION && phase == UNKNOWN -> confirm_commit()
-#else
-        :: kind == DECISION && phase == UNKNOWN -> send(requests[_pid], DECISION, 0, 0)
 #endif
-        :: kind == FINISHED && phase == UNKNOWN -> send(requests[_pid], FINISHED, 0, 0)
-        :: kind == DECISION && phase != UNKNOWN && phase != DECIDED ->
-            if
-            :: has_revision ->
-decide:         send(requests[_pid], DECIDE, state_number, committed_revision);
-                phase = DECIDED
-            :: else -> goto discard
-            fi
-        :: kind == FINISHED && phase != UNKNOWN && phase != DECIDED && phase != RECOVERED ->
-discard:    send(requests[_pid], DISCARD, state_number, 0);
-            goto forget
-
-        :: kind == GRANTED && phase == LOCKING && number == state_number ->
-            phase = (has_late_delta -> EVALUATING : EXECUTED);
+        :: kind == DECISION || kind == FINISHED -> send_request(kind)
+        :: kind == VALID && phase == LOCKING && IS_CURRENT && has_late_delta ->
+            phase = EVALUATING;
             has_late_delta = false
-        :: kind == BLOCKED && phase == LOCKING && number == state_number ->
-            if
-            :: phase = EVALUATING; has_late_delta = false
-#ifdef HAND_OVER_PREPARED
-            :: true ->
-#else
-            :: !has_revision ->
-#endif
-                send(requests[_pid], HAND_OVER, state_number, (_pid + 1) % WORKER_COUNT);
-                goto forget
-            fi
-        :: kind == REDIRECTED && phase == LOCKING && number == state_number ->
-            send(requests[_pid], DELTA, 0, 0);
-            goto forget
-        :: kind == DURABLE && phase == PREPARING && number == state_number ->
-            assert(value <= durable_revision);
-            voted_revisions = voted_revisions | BIT(value);
+        :: kind == VALID && phase == LOCKING && IS_CURRENT && !has_late_delta ->
+            send_request(PREPARE);
+            phase = PREPARING
+        :: kind == DURABLE && phase == PREPARING && IS_CURRENT ->
+            assert(revision <= durable_revision);
+            voted_revisions = voted_revisions | BIT(revision);
+            has_voted = true;
             phase = (has_late_delta -> EVALUATING : VOTED);
             has_late_delta = false
-        :: kind == ADOPT -> phase = RECOVERED; state_number = ADOPTED_STATE; has_revision = true
-        :: kind == SYNCED ->
-            confirm_commit();
-forget:     phase = UNKNOWN; state_number = 0; has_revision = false; has_late_delta = false
+        :: (kind == REDIRECT || kind == ENDED) && phase != UNKNOWN && IS_CURRENT ->
+            if
+            :: kind == REDIRECT -> send_request(DELTA)
+            :: else
+            fi;
+            phase = UNKNOWN; own_handle = 0; has_late_delta = false; has_voted = false
         :: else
         fi;
-        kind = 0; number = 0; value = 0
+        kind = 0; handle = 0; revision = 0
     }
-    :: atomic { evicted_worker == _pid -> phase = UNKNOWN; state_count = 0; state_number = 0; break }
     od
 }
 
 active proctype Sequencer() {
     mtype kind;
-    byte number, value;
+    byte handle;
 end:
     do
-    :: atomic { HAS_REQUEST(0) -> handle_request(0) }
-    :: atomic { HAS_REQUEST(1) -> handle_request(1) }
-#if WORKER_COUNT > 2
-    :: atomic { HAS_REQUEST(2) -> handle_request(2) }
+    :: atomic { len(requests[0]) > 0 -> handle_request(0) }
+    :: atomic { len(requests[1]) > 0 && detached_worker != 1 -> handle_request(1) }
+    :: atomic { unsynced_revision != 0 ->
+        durable_revision = unsynced_revision;
+        send_notice(owner, DURABLE, owner_handle, unsynced_revision);
+        unsynced_revision = 0
+    }
+    /* The resolver. It needs the witnesses only for an attempt with a revision. */
+#ifdef SKIP_SEAL_AFTER_DETACH
+    :: atomic { remote_phase == EVALUATING && owner != NONE ->
+#else
+    :: atomic { remote_phase == EVALUATING ->
 #endif
-    :: atomic { unsynced_state != 0 ->
-        durable_revision = last_revision;
-        reply(owner, DURABLE, unsynced_state, last_revision);
-        unsynced_state = 0
+        outcome = (outcome == UNDECIDED && revisions != 0 -> ABORTED : outcome);
+        if
+        :: outcome == COMMITTED -> commit_attempt()
+        :: else -> discard_attempt(ENDED)
+        fi
     }
-    :: d_step { apply_phase == DECIDED ->
-        apply_count++;
-        assert(is_locked && apply_count == 1);
-        apply_phase = APPLIED;
-        is_locked = false
+    :: atomic { remote_phase == DECIDED ->
+        assert(is_locked && !is_synced);
+        remote_phase = APPLIED;
+        is_locked = false;
+        detach_attempt(ENDED)
     }
-    :: atomic { apply_phase == APPLIED ->
+    :: d_step { remote_phase == APPLIED ->
         is_synced = true;
-        apply_phase = UNKNOWN;
-        reply(owner, SYNCED, 0, 0);
-        release_attempt()
+        is_confirmed = true;
+        remote_phase = UNKNOWN;
+        revisions = 0
     }
-    :: atomic { evicted_worker == NONE -> evict_worker(1) }
+    :: atomic { detached_worker == NONE ->
+        detached_worker = 1;
+        if
+#ifdef DISCARD_AT_DETACH
+        :: owner == 1 && remote_phase == EVALUATING -> discard_attempt(ENDED)
+#endif
+        :: owner == 1 -> detach_attempt(ENDED)
+        :: else
+        fi
+    }
     od
 }
 
 active proctype Coordinator() {
 end:
     do
-    :: d_step { outcome == OPEN && CONTAINS(voted_revisions, 1) -> outcome = COMMITTED; committed_revision = 1 }
-    :: d_step { outcome == OPEN && CONTAINS(voted_revisions, 2) -> outcome = COMMITTED; committed_revision = 2 }
-    :: d_step { outcome == OPEN -> outcome = ABORTED }
-    :: d_step { outcome == COMMITTED && apply_count == 0 && !(is_locked && CONTAINS(revisions, committed_revision)) ->
+    :: d_step { outcome == UNDECIDED && CONTAINS(voted_revisions, 1) -> outcome = COMMITTED; committed_revision = 1 }
+    :: d_step { outcome == UNDECIDED && CONTAINS(voted_revisions, 2) -> outcome = COMMITTED; committed_revision = 2 }
+    :: d_step { outcome == UNDECIDED -> outcome = ABORTED }
+    :: d_step { outcome == COMMITTED && !is_synced && remote_phase != APPLIED &&
+                !(is_locked && CONTAINS(revisions, committed_revision)) ->
         assert(false)
     }
-    :: atomic { timeout -> assert(!is_locked && owner == NONE && is_synced == (outcome == COMMITTED)); break }
+    :: atomic { timeout ->
+        assert(remote_phase == UNKNOWN && !is_locked && !has_proposal && is_synced == (outcome == COMMITTED));
+        break
+    }
     od
 }
