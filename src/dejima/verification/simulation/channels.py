@@ -23,7 +23,8 @@ class Channel:
     ) -> None:
         self.max_delay = 0.0001
         self.is_closed = False
-        self.pending_count = 0
+        self.observers: list[Callable[[Any], None]] = []
+        """Each is called with every batch, when it is sent."""
         self._scheduler = scheduler
         self._random = random
         self._decoder = decoder
@@ -31,13 +32,13 @@ class Channel:
         self._last_arrival_time = 0.0
 
     def send_batch(self, batch: Any) -> None:
+        for observe in self.observers:
+            observe(batch)
         now = self._scheduler.now
         arrival_time = now + self._random.random() ** 3 * self.max_delay
         self._last_arrival_time = max(arrival_time, self._last_arrival_time + _BATCH_GAP_SECONDS)
-        self.pending_count += 1
         self._scheduler.schedule(self._last_arrival_time - now, self._deliver_payload, msgpack.encode(batch))
 
     def _deliver_payload(self, payload: bytes) -> None:
-        self.pending_count -= 1
         if not self.is_closed:
             self._deliver(self._decoder.decode(payload))
