@@ -18,6 +18,7 @@ from dejima.protocol.attempts.steps import StepBuilder
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.transfer import DeltaTransfer
 from dejima.protocol.attempts.trials import AttemptTrials, RemoteSequencer
+from dejima.protocol.backlog import BacklogMonitor
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.consensus import Proposer
 from dejima.protocol.consensus.delivery import Delivery
@@ -123,8 +124,9 @@ class AttemptHost:
             Stager(clock, self._jobs, runner),
             Propagator(roster, outbox, random, groups, steps, trials, self._transfer, round_grants),
         )
+        self._backlog = BacklogMonitor(roster, clock, outbox, runner, attempts)
         self._participant = Participant(
-            roster, clock, outbox, detector, links, fencing, groups, order, attempts, executor
+            roster, clock, outbox, detector, links, fencing, groups, order, attempts, executor, self._backlog
         )
         self._coordinator = Coordinator(
             roster,

@@ -1,0 +1,200 @@
+"""Detects that this process is overloaded, and then limits the open writes of each neighbor.
+
+A stall, a slow disk, a slow link and another member's overload all raise the latency. But only this process's
+own overload makes its backlog grow while it works without a pause (journal/admission.md).
+"""
+
+import math
+from collections.abc import Callable, Sized
+from dataclasses import dataclass
+from itertools import pairwise
+from statistics import fmean
+from typing import NamedTuple
+
+from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.clock import TICK_SECONDS, Clock
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.messages import AdmissionLimit
+from dejima.protocol.outbox import Outbox
+from dejima.protocol.trial_runner import TrialRunner
+
+LIMIT_LIFETIME_SECONDS = 1.5
+MIN_LIMIT = 2
+_RESEND_SECONDS = 0.4
+_LEVELS_PER_DOUBLING = 4
+"""A sent limit is rounded this coarsely, so it tells no more about the load than the sender's latency."""
+_WINDOW_SECONDS = 0.1
+_RATE_MEMORY_SECONDS = 3.0
+_RECENT_RATE_MEMORY_SECONDS = 0.3
+_BACKLOG_FACTOR = 2.0
+_TARGET_FACTOR = 0.4
+"""These two multiply `max_queue_delay_ms`: the work that is open when an overload begins, and during one."""
+_MIN_BACKLOG_COUNT = 16
+_GROWTH_FACTOR = 1.2
+_COLD_TRIAL_COUNT = 500
+_COLD_SECONDS = 1.0
+"""During its first trials, a process connects and compiles. Its backlog may then grow for this long."""
+_BUSY_SECONDS = 0.03
+_MIN_BUSY_TRIAL_COUNT = 4
+"""A process is busy with this many trials and `_BUSY_SECONDS` of them, or if each tick is that late."""
+_DRAINING_FACTOR = 0.95
+_MAX_ERROR_RATIO = 3.0
+"""With this bound, the limit regulates about the median, so a stall counts no more than idle time."""
+_GAIN = 0.15
+
+
+class Sample(NamedTuple):
+    time: float
+    open_count: int
+    """Of attempts, whoever coordinates them."""
+    ended_count: int
+    trial_count: int
+    """Those that wait for the database or run in it."""
+    finished_trial_count: int
+    apply_count: int = 0
+    """Commits that wait for the database or run in it."""
+
+
+class _Rate:
+    """Follows an increase at once, but a decrease only if it outlasts a stall."""
+
+    def __init__(self) -> None:
+        self._mean = self._recent_mean = 0.0
+
+    def add_count(self, count: int, seconds: float) -> float:
+        """Return the rate per second."""
+        rate = count / seconds
+        self._mean -= (rate - self._mean) * math.expm1(-seconds / _RATE_MEMORY_SECONDS)
+        self._recent_mean -= (rate - self._recent_mean) * math.expm1(-seconds / _RECENT_RATE_MEMORY_SECONDS)
+        return max(self._mean, self._recent_mean)
+
+
+class BacklogController:
+    """Computes the open writes per origin that keep a process busy without a long backlog."""
+
+    def __init__(self, max_delay_seconds: float, count_origins: Callable[[], int], now: float) -> None:
+        self.limit = math.inf
+        self.max_open_count = math.inf
+        """Beyond it, writes that `limit` does not reach must be refused here."""
+        self._backlog_seconds = _BACKLOG_FACTOR * max_delay_seconds
+        self._target_seconds = _TARGET_FACTOR * max_delay_seconds
+        self._count_origins = count_origins
+        self._overload_count = math.inf
+        """The `open_count` at which an overload begins. It is finite only while there is a backlog."""
+        self._backlog_time = 0.0
+        """When `_overload_count` became finite."""
+        self._end_rate, self._trial_rate = _Rate(), _Rate()
+        self._samples = [Sample(now, 0, 0, 0, 0)]
+        """The last one of the previous window, and those of the current one."""
+        self._previous_open_count = 0.0
+
+    def add_sample(self, last: Sample) -> None:
+        first = self._samples[0]
+        self._samples.append(last)
+        seconds, finished_count = (
+            last.time - first.time,
+            last.finished_trial_count - first.finished_trial_count,
+        )
+        if seconds < _WINDOW_SECONDS:
+            return
+        if last.trial_count and not finished_count:  # The database has stalled, or runs a long job.
+            del self._samples[1:]
+            return
+        samples, self._samples = self._samples, [last]
+        capacity = self._end_rate.add_count(last.ended_count - first.ended_count, seconds)
+        trial_rate = self._trial_rate.add_count(finished_count, seconds)
+        busy_count = max(trial_rate * _BUSY_SECONDS, _MIN_BUSY_TRIAL_COUNT)
+        tick_seconds = min(later.time - earlier.time for earlier, later in pairwise(samples))
+        load_ratio = max(
+            fmean(sample.trial_count for sample in samples[1:]) / busy_count,
+            (tick_seconds - TICK_SECONDS) / _BUSY_SECONDS,
+        )
+        if self.limit < math.inf:
+            self._adjust_limit(fmean(sample.open_count for sample in samples[1:]), capacity, load_ratio)
+        is_busy = load_ratio >= 1 or last.apply_count > last.open_count / 2
+        # Attempts end some time after their trials, so only those show the capacity at a sudden increase.
+        self._check_growth(last, max(capacity, trial_rate), is_busy)
+        is_limited = is_busy and self.limit < math.inf
+        self.max_open_count = (
+            _MIN_BACKLOG_COUNT + capacity * self._backlog_seconds if is_limited else math.inf
+        )
+
+    def _check_growth(self, sample: Sample, capacity: float, is_busy: bool) -> None:
+        open_count, backlog_count = sample.open_count, _MIN_BACKLOG_COUNT + capacity * self._backlog_seconds
+        if open_count <= backlog_count / 2:
+            self._overload_count = math.inf
+        elif open_count <= backlog_count or not is_busy:
+            return
+        elif open_count > self._overload_count:
+            if (
+                sample.finished_trial_count < _COLD_TRIAL_COUNT
+                and sample.time < self._backlog_time + _COLD_SECONDS
+            ):
+                return
+            first_limit = 2 * capacity * self._target_seconds / math.sqrt(self._count_origins())
+            self.limit = max(min(self.limit, first_limit), MIN_LIMIT)
+            self._previous_open_count = self._overload_count = math.inf
+        elif self._overload_count == math.inf:
+            # A steady backlog has a Poisson distribution. Allow for three standard deviations.
+            self._overload_count = _GROWTH_FACTOR * open_count + 3 * math.sqrt(open_count)
+            self._backlog_time = sample.time
+
+    def _adjust_limit(self, open_count: float, capacity: float, load_ratio: float) -> None:
+        """Lower the limit only while the process is busy, and its attempts take too long."""
+        error_ratio = min(open_count / max(capacity * self._target_seconds, 1), load_ratio)
+        if error_ratio < 1 or open_count > _DRAINING_FACTOR * self._previous_open_count:
+            error_ratio = min(max(error_ratio, 1 / _MAX_ERROR_RATIO), _MAX_ERROR_RATIO)
+            self.limit = max(self.limit / error_ratio**_GAIN, MIN_LIMIT)
+        self._previous_open_count = open_count
+        if self.limit > 2 * (_MIN_BACKLOG_COUNT + capacity * self._backlog_seconds):
+            self.limit = math.inf
+
+
+@dataclass(eq=False)
+class BacklogMonitor:
+    """Samples the process at each tick, and sends its limit to all neighbors and to this peer itself."""
+
+    _roster: Roster
+    _clock: Clock
+    _outbox: Outbox
+    _runner: TrialRunner
+    _attempts: AttemptTable
+
+    def __post_init__(self) -> None:
+        self.process_index = 0
+        self.unapplied_commits: Sized = ()
+        max_delay_seconds = self._roster.alliance.settings.max_queue_delay_ms / 1000
+        self._controller = BacklogController(
+            max_delay_seconds, lambda: len(self._list_origins()), self._clock.now
+        )
+        self._sent_limit, self._send_time = 0, 0.0
+        self._clock.add_timer(self._handle_tick, lambda: self._sent_limit)
+
+    def is_full(self) -> bool:
+        return len(self._attempts.participations) > self._controller.max_open_count
+
+    def _handle_tick(self) -> None:
+        now, controller, attempt_count = self._clock.now, self._controller, len(self._attempts.participations)
+        sample = Sample(
+            now,
+            attempt_count,
+            self._attempts.added_count - attempt_count,
+            self._runner.count_backlog(),
+            self._runner.completed_count,
+            len(self.unapplied_commits),
+        )
+        controller.add_sample(sample)
+        limit = 0
+        if controller.limit < math.inf:
+            level = round(math.log2(controller.limit) * _LEVELS_PER_DOUBLING)
+            limit = round(2 ** (level / _LEVELS_PER_DOUBLING))
+        if limit != self._sent_limit or (limit and now > self._send_time + _RESEND_SECONDS):
+            self._outbox.counters["overloads"] += not self._sent_limit
+            self._sent_limit, self._send_time = limit, now
+            for member in self._list_origins():
+                self._outbox.send(member, AdmissionLimit(self.process_index, limit))
+
+    def _list_origins(self) -> list[str]:
+        name, groups = self._roster.name, self._roster.alliance.groups.values()
+        members = {member for group in groups if name in group.members for member in group.members}
+        return sorted((members & self._roster.listed_peers) | {name})
