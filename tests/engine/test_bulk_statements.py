@@ -7,11 +7,14 @@ from unittest.mock import Mock
 import apsw
 import pytest
 
+from dejima.backends.sqlite.dialect import SQLITE_DIALECT
 from dejima.backends.sqlite.parameters import order_parameters
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine import waiting
 from dejima.engine.interface import Step
 from dejima.model.transactions import Statement
-from dejima.sql.catalog import Catalog, Column, Table
+from dejima.sql.catalog import Catalog, Table
+from dejima.sql.definitions import Column
 from dejima.sql.names import NameResolver
 from dejima.sql.parsing import parse_statement
 from dejima.sql.tree import exp
@@ -70,10 +73,10 @@ def test_bulk_statement_blocks_the_event_loop_less_than_a_shorter_one(open_membe
 
 
 def test_columns_of_a_chain_of_alternatives_are_resolved_with_linear_work():
-    catalog = Catalog("sqlite", {"item": Table("item", (Column("value", "int"),), ())})
+    catalog = Catalog(SQLITE_DIALECT, {"item": Table("item", (Column("value", "int"),), ())})
 
     def count_calls(row_count):
-        columns = list(parse_statement(build_bulk_delete(row_count), "sqlite").find_all(exp.Column))
+        columns = list(parse_statement(build_bulk_delete(row_count), SQLITE_SYNTAX).find_all(exp.Column))
         references = []
         call_count = count_calls_without_yield(
             references.extend, map(NameResolver(catalog).resolve_column, columns)

@@ -98,9 +98,10 @@ def test_python_evaluation_equals_the_database_wherever_it_is_defined(open_membe
         )
     stored_rows = member.select_rows("SELECT * FROM item")
     catalog = member.database.executor.backend.catalog
+    inspector = member.database.executor.backend.create_view_inspector(catalog)
     names, compared_count = [column.name for column in catalog.tables["item"].columns], 0
     for share, table in shares:
-        plan = compile_view(share.view, table, catalog, member.select_rows, "peer.toml", "view")
+        plan = compile_view(share.view, table, inspector, "peer.toml", "view")
         for output in (branch.outputs[1] for branch in plan.branches):
             for row in stored_rows if isinstance(output, RowExpression) else ():
                 indexes = {f"p{n}": names.index(name) for n, (_, name) in enumerate(output.inputs)}

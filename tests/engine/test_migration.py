@@ -6,10 +6,9 @@ import psycopg
 import pytest
 from msgspec.structs import replace
 
-from dejima.backends.connect import get_sqlite_path, open_database
+from dejima.backends.connect import check_migration, get_sqlite_path, open_database
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
 from dejima.engine.copies.scans import MigrationView
-from dejima.engine.migrations.check import check_migration
 from tests.support.clusters import TIMEOUT_SECONDS
 
 TABLE = SharedTable(("id",), {"id": ColumnType.INTEGER, "value": ColumnType.INTEGER})

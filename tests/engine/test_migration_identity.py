@@ -6,10 +6,9 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from dejima.backends.connect import open_database
+from dejima.backends.connect import check_migration, open_database
 from dejima.engine import jobs
 from dejima.engine.copies.table_images import list_image_tables
-from dejima.engine.migrations.check import check_migration
 from dejima.engine.migrations.steps import NewMigration
 from dejima.engine.reconfigurable_database import ManagedDatabase
 from tests.engine.test_migration_replay import ALLIANCE, SCHEMA, STAGING, Member, migrate_members, read_feed

@@ -9,18 +9,19 @@ import psycopg
 import pytest
 from msgspec.structs import replace
 
-from dejima.backends.connect import get_sqlite_path, open_database
+from dejima.backends.connect import check_migration, get_sqlite_path, open_database
+from dejima.backends.sqlite import migration_recording  # noqa: F401 (it copies limits that tests patch)
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
 from dejima.engine import jobs
 from dejima.engine.commits.feed import add_feed_schema, decode_batches, encode_batch, list_schemas
 from dejima.engine.interface import Commit
 from dejima.engine.migrations import events as migration_events
 from dejima.engine.migrations import steps as migration_steps
-from dejima.engine.migrations.check import check_migration
 from dejima.engine.migrations.steps import NewMigration
 from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.model.transactions import RefusalError
-from dejima.sql.catalog import Column, Table
+from dejima.sql.catalog import Table
+from dejima.sql.definitions import Column
 
 ALLIANCE = Alliance("test", {"a": "main"}, {"main": ()}, {})
 SCHEMA = """CREATE TABLE driver (name TEXT PRIMARY KEY, rank BIGINT, rate DOUBLE PRECISION);

@@ -4,6 +4,7 @@ from contextlib import closing
 
 import pytest
 
+from dejima.backends.postgresql.dialect import POSTGRESQL_DIALECT
 from dejima.errors import ConfigurationError
 from dejima.model.values import RowCanonicalizer
 from tests.support.members import Member, define_share
@@ -84,7 +85,7 @@ VIEWS = {
 def test_deltas_have_the_resolved_type(postgresql_url, connect_directly, shared_type, view):
     putbacks = dict.fromkeys(("on_insert", "on_update", "on_delete"), "reject")
     share, table = define_share("g.t", f"id, v:{shared_type}", view, **putbacks)
-    canonicalize_row = RowCanonicalizer(table.columns, "postgres").canonicalize_row
+    canonicalize_row = RowCanonicalizer(table.columns, POSTGRESQL_DIALECT.numeric_text_types).canonicalize_row
     connection, shared_rows = connect_directly(), {}
     with closing(Member(postgresql_url, SCHEMA, (share, table))) as member:
         for sql in WRITES:

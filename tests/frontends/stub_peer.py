@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import uvloop
 
+from dejima.backends.sqlite.dialect import SQLITE_DIALECT
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Alliance, Group, PeerConfig
 from dejima.engine.commits.timelines import TimelineHistory
@@ -38,7 +39,7 @@ class StubReader:
     def __init__(self, peer):
         self.peer = peer
         self.wal_filename = os.devnull
-        self.catalog = Catalog("sqlite", {})
+        self.catalog = Catalog(SQLITE_DIALECT, {})
 
     def is_indexed(self, *_):
         return False

@@ -10,6 +10,7 @@ from hypothesis import given, settings, strategies
 from psycopg.types.numeric import dump_decimal_to_numeric_binary
 from pygwire import messages
 
+from dejima.backends.sqlite.dialect import SQLITE_DIALECT
 from dejima.frontends.context import InvalidRequestError
 from dejima.frontends.http.bodies import decode_transaction
 from dejima.frontends.pgwire import scram
@@ -35,7 +36,7 @@ def parse_copy(options, data):
 
 
 DECODERS = {
-    "json": (BODY, lambda data: decode_transaction(data, None, "sqlite")),
+    "json": (BODY, lambda data: decode_transaction(data, None, SQLITE_DIALECT)),
     "script": (SCRIPT, prepare_script),
     "copy_options": (
         b"(FORMAT csv, DELIMITER '|', QUOTE '^', HEADER)",

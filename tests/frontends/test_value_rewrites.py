@@ -14,11 +14,13 @@ import asyncpg
 import psycopg
 import pytest
 
+from dejima.backends.sqlite.dialect import SQLITE_DIALECT
 from dejima.backends.sqlite.reader import SqliteReader
 from dejima.client import Client, InvalidError, Statement
 from dejima.frontends.sqlite_sessions import spellings
 from dejima.frontends.sqlite_sessions.binding import bind_statements
-from dejima.sql.catalog import Catalog, Column, Index, Table
+from dejima.sql.catalog import Catalog, Table
+from dejima.sql.definitions import Column, Index
 from tests.support.alliances import create_item_alliance
 
 KEY = UUID("aaaaaaaa-0000-4000-8000-000000000001")
@@ -106,7 +108,7 @@ def test_new_uuids_do_not_scan_an_unrelated_table(tmp_path):
     path = str(tmp_path / "member.db")
     columns, index = (Column("device", "UUID"),), Index("queue_key", ("device",), is_unique=True)
     tables = Table("log", columns, ()), Table("queue", columns, ("device",), (index,))
-    catalog = Catalog("sqlite", {table.name: table for table in tables})
+    catalog = Catalog(SQLITE_DIALECT, {table.name: table for table in tables})
     with closing(apsw.Connection(path)) as database:
         database.execute(f"PRAGMA journal_mode = WAL; {SQLITE_SCHEMA}").fetchall()
         database.execute("CREATE TABLE dejima_commits (position INTEGER)")
@@ -365,7 +367,7 @@ def test_cast_types_a_parameter_whose_first_use_implies_no_type(cluster, connect
 def test_composite_key_lookup_does_not_scan_an_unmanaged_table(tmp_path):
     path = str(tmp_path / "member.db")
     statement = Statement("SELECT 1 FROM event WHERE tenant = 1 AND id = :id", {"id": str(KEY)})
-    catalog = Catalog("sqlite", {}, unmanaged_tables=frozenset({"event"}))
+    catalog = Catalog(SQLITE_DIALECT, {}, unmanaged_tables=frozenset({"event"}))
     with closing(apsw.Connection(path)) as database:
         database.execute(
             "PRAGMA journal_mode = WAL; CREATE TABLE dejima_commits (position INTEGER)"

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
+from dejima.backends.sqlite.schema import read_definitions
 from dejima.errors import DejimaError
-from dejima.storage.mirror import read_definitions
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.deployments import allocate_address

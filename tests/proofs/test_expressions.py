@@ -7,6 +7,8 @@ import apsw
 import pytest
 import z3
 
+from dejima.backends.sqlite.dialect import SQLITE_DIALECT
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.proofs.symbolic.expressions import translate_value
 from dejima.proofs.symbolic.logic import NotModelledError, conjoin, negate
 from dejima.proofs.symbolic.queries import create_scope
@@ -15,7 +17,8 @@ from dejima.proofs.symbolic.scopes import State
 from dejima.proofs.symbolic.sqlite import SqliteSemantics
 from dejima.proofs.symbolic.syntax import parse_sql
 from dejima.proofs.symbolic.values import are_identical
-from dejima.sql.catalog import Catalog, Column
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Column
 
 EXPRESSION_COUNT = 150
 COLUMNS = [
@@ -84,11 +87,11 @@ def check_expression(sql, row):
     """Return whether the encoding also excludes every other value."""
     semantics, names = SqliteSemantics(), [column.name for column in COLUMNS]
     branch = Branch(values=tuple(map(semantics.store_value, map(semantics.build_constant, row), COLUMNS)))
-    state = State(semantics, Catalog("sqlite", {}), {"item": Relation(names, [branch])})
+    state = State(semantics, Catalog(SQLITE_DIALECT, {}), {"item": Relation(names, [branch])})
     scope = create_scope(state, {}).enter_row(names, branch)
     try:
         expected = semantics.build_constant(evaluate_in_sqlite(sql, row))
-        actual = translate_value(parse_sql(sql, "sqlite"), scope)
+        actual = translate_value(parse_sql(sql, SQLITE_SYNTAX), scope)
     except (apsw.SQLError, NotModelledError):
         return False
     is_equal = conjoin(are_identical([actual], [expected]), actual.is_integer() == expected.is_integer())

@@ -2,6 +2,7 @@
 
 import apsw
 
+from dejima.backends.sqlite.dialect import SQLITE_DIALECT
 from dejima.backends.sqlite.schema import read_catalog, read_tables
 from dejima.model.changes import READ, WRITE
 from dejima.model.spans import SpanIndex
@@ -16,7 +17,7 @@ class LockedDatabase:
         self.connection.limit(apsw.SQLITE_LIMIT_TRIGGER_DEPTH, 100)
         self.tables = read_tables(self.connection)
         layouts = {name: table.layout.columns for name, table in self.tables.items()}
-        catalog = read_catalog(self.connection, self.tables.values())
+        catalog = read_catalog(self.connection, self.tables.values(), SQLITE_DIALECT)
         self.planner = LockPlanner(catalog, RowSource(self.connection.execute), layouts)
         self.operations = []
         self.connection.preupdate_hook(self.record_operation)

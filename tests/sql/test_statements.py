@@ -5,11 +5,15 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from dejima.sql.catalog import Catalog, Column, Index, Table
+from dejima.backends.postgresql.dialect import POSTGRESQL_DIALECT
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
+from dejima.backends.sqlite.dialect import SQLITE_DIALECT
+from dejima.sql.catalog import Catalog, Table
+from dejima.sql.definitions import Column, Index
 from dejima.sql.errors import StatementError
 from dejima.sql.literals import LiteralLifter, lift_literals
 from dejima.sql.templates import CACHE_SIZE, StatementCache
-from dejima.sql.tokens import replace_parameters, split_tokens
+from dejima.sql.tokens import replace_parameters
 
 SCHEMA = """
 CREATE TABLE car (id INTEGER PRIMARY KEY, name TEXT, fare);
@@ -19,7 +23,10 @@ INSERT INTO car VALUES (1, 'b', 200), (2, 'a', 2.5), (3, '7', NULL);
 """
 
 
-def create_cache(dialect="sqlite"):
+DIALECTS = [SQLITE_DIALECT, POSTGRESQL_DIALECT]
+
+
+def create_cache(dialect=SQLITE_DIALECT):
     table = Table("car", (Column("id", "integer"), Column("name", "text"), Column("fare", "")), ("id",))
     catalog = Catalog(dialect, {"car": table}, {"pool_car": "SELECT id, name FROM car"})
     return StatementCache(catalog, ["pool_car"], ["audit"])
@@ -64,22 +71,22 @@ def test_lifting_preserves_results_and_column_names(sql, expected_values):
 @given(st.integers(0, 10**15 - 1), st.integers(1, 14))
 def test_lifted_real_equals_the_value_that_sqlite_parses(digits, scale):
     sql = f"VALUES ({digits // 10**scale}.{digits % 10**scale:0{scale}})"
-    _, values = lift_literals(sql, "sqlite")
+    _, values = lift_literals(sql, SQLITE_DIALECT)
     assert list(values.values()) == [apsw.Connection(":memory:").execute(sql).get]
 
 
 @settings(deadline=None)
-@given(st.text("'\"`[]-/*$:?.eEx01 \n\\;é"), st.sampled_from(["sqlite", "postgres"]))
+@given(st.text("'\"`[]-/*$:?.eEx01 \n\\;é"), st.sampled_from(DIALECTS))
 def test_tokens_concatenate_to_the_input(text, dialect):
     text = text.replace("/*", "", max(0, text.count("/*") - 1))
     if text.count("/*") <= 1:
-        assert "".join(split_tokens(text, dialect)) == text
+        assert "".join(dialect.split_tokens(text)) == text
 
 
 FRAGMENTS = [*"'\" =(),.:?$-xe\n", "12", "3.5", "9" * 19, "'a'", "''", "/*", "*/", " OR id = ", " ORDER BY "]
 
 
-@pytest.mark.parametrize("dialect", ["sqlite", "postgres"])
+@pytest.mark.parametrize("dialect", DIALECTS, ids=["sqlite", "postgres"])
 @settings(deadline=None, max_examples=500)
 @given(st.lists(st.sampled_from(FRAGMENTS), max_size=10).filter(lambda parts: "".join(parts).count("/*") < 2))
 def test_lifting_by_shape_equals_lifting_by_tokens(dialect, fragments):
@@ -89,14 +96,14 @@ def test_lifting_by_shape_equals_lifting_by_tokens(dialect, fragments):
 
 def test_literal_of_a_partial_index_is_not_lifted():
     table = Table("car", (), (), (Index("free_cars", ("zone",), where_sql="state = 'free'"),))
-    lifter = LiteralLifter(Catalog("sqlite", {"car": table}))
+    lifter = LiteralLifter(Catalog(SQLITE_DIALECT, {"car": table}))
     _, values = lifter.lift_literals("SELECT id FROM car WHERE state = 'free' AND zone = 7")
     assert list(values.values()) == [7]
 
 
 def test_parameters_are_not_found_in_quotes_comments_or_casts():
     sql = "SELECT :a::int, ':b', $x$ :c $x$, E'\\' :d', v[1:e] -- :f"
-    assert replace_parameters(sql, "postgres", str.upper) == sql.replace(":a", "A")
+    assert replace_parameters(sql, POSTGRESQL_SYNTAX, str.upper) == sql.replace(":a", "A")
 
 
 def test_statements_that_differ_in_literals_share_a_template():
@@ -115,7 +122,7 @@ def test_cache_evicts_the_least_recently_used_template():
     assert cache.get_template("SELECT * FROM car") is not first
 
 
-@pytest.mark.parametrize("dialect", ["sqlite", "postgres"])
+@pytest.mark.parametrize("dialect", DIALECTS, ids=["sqlite", "postgres"])
 @pytest.mark.parametrize(
     ("sql", "expected_code"),
     [

@@ -1,24 +1,35 @@
-"""Opens a member's database by its URL."""
+"""Selects the back end of a member's database by its URL. No other module chooses among the back ends."""
 
-from importlib.util import find_spec
-from pathlib import Path
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
 
+from dejima.backends.postgresql.system import PostgresqlSystem
+from dejima.backends.sqlite.system import MEMORY_URL as MEMORY_URL
+from dejima.backends.sqlite.system import SqliteSystem
+from dejima.backends.sqlite.system import get_sqlite_path as get_sqlite_path
 from dejima.config.model import Alliance, PeerConfig
-from dejima.engine.interface import Database
+from dejima.engine.copies.read_snapshots import SnapshotConnection
+from dejima.engine.copies.scans import MigrationVerdict, MigrationView
+from dejima.engine.system import DatabaseSystem
 from dejima.errors import ConfigurationError
+from dejima.sql.catalog import Catalog
 
-_SQLITE_PREFIX = "sqlite:///"
-MEMORY_URL = "sqlite:///:memory:"
+if TYPE_CHECKING:
+    from dejima.engine.adapter import Adapter
 
-
-def get_sqlite_path(database_url: str) -> Path | None:
-    """Return the file of a SQLite URL, or None for a database in memory or on a server."""
-    is_file = database_url.startswith(_SQLITE_PREFIX) and database_url != MEMORY_URL
-    return Path(database_url.removeprefix(_SQLITE_PREFIX)) if is_file else None
+_SYSTEMS = (SqliteSystem(), PostgresqlSystem())
 
 
-def get_dialect(database_url: str) -> str:
-    return "sqlite" if database_url.startswith(_SQLITE_PREFIX) else "postgres"
+def find_system(database_url: str) -> DatabaseSystem | None:
+    return next((system for system in _SYSTEMS if database_url.startswith(system.url_prefixes)), None)
+
+
+def select_system(database_url: str, file: str = "peer.toml") -> DatabaseSystem:
+    """Like `find_system`, but raise a `ConfigurationError` about `file` for an unsupported URL."""
+    if system := find_system(database_url):
+        return system
+    fix = 'write "sqlite:///FILE" or "postgresql://USER@HOST/NAME"'
+    raise ConfigurationError(file, "database", "the URL has an unsupported scheme", fix)
 
 
 def open_database(
@@ -28,26 +39,34 @@ def open_database(
     *,
     durable: bool = True,
     is_standby: bool = False,
-) -> Database:
+) -> "Adapter":
     """Open the database, run schema.sql if it is empty, install the guards and compile the shares.
 
     `durable=False` turns fsync off. A wrong URL, schema or rule raises `ConfigurationError`. With
-    `is_standby`, a PostgreSQL database is neither locked nor changed until `take_over`.
+    `is_standby`, a database on a server is neither locked nor changed until `take_over`.
     """
-    if database_url.startswith(_SQLITE_PREFIX):
-        from dejima.backends.sqlite.database import open_sqlite_database
+    system = select_system(database_url, peer_config.file)
+    return system.open_adapter(alliance, peer_config, database_url, durable=durable, is_standby=is_standby)
 
-        return open_sqlite_database(alliance, peer_config, get_sqlite_path(database_url), durable=durable)
-    if database_url.startswith(("postgresql://", "postgres://")):
-        if find_spec("psycopg") is None:
-            cause, fix = "the PostgreSQL driver is not installed", "pip install 'dejima-peer[postgres]'"
-            raise ConfigurationError(peer_config.file, "database", cause, fix)
-        from dejima.backends.postgresql.database import open_postgresql_database
 
-        return open_postgresql_database(
-            alliance, peer_config, database_url, durable=durable, is_standby=is_standby
-        )
-    cause = "the URL has an unsupported scheme"
-    raise ConfigurationError(
-        peer_config.file, "database", cause, 'write "sqlite:///FILE" or "postgresql://USER@HOST/NAME"'
-    )
+def connect_snapshot(database_url: str, script: str = "") -> SnapshotConnection:
+    return select_system(database_url).connect_snapshot(database_url, script)
+
+
+def check_rules(database_url: str, alliance: Alliance, config: PeerConfig) -> None:
+    """See `SchemaInspector.check_rules`."""
+    select_system(database_url).create_schema_inspector(database_url).check_rules(alliance, config)
+
+
+def check_migration(
+    database_url: str,
+    alliance: Alliance,
+    config: PeerConfig,
+    views: list[MigrationView],
+    running_rules: tuple[PeerConfig, Catalog] | None = None,
+) -> Iterator[MigrationVerdict]:
+    """See `run_migration_check`. Without a migration, this only imports the modules of a later check."""
+    from dejima.engine.migrations.check import run_migration_check
+
+    inspector = select_system(database_url).create_schema_inspector(database_url)
+    yield from run_migration_check(inspector, alliance, config, views, running_rules)

@@ -6,13 +6,14 @@ from typing import TYPE_CHECKING, Any, Protocol, runtime_checkable
 
 from msgspec import Struct
 
-from dejima.engine.interface import CommitStore, Reader
+from dejima.engine.interface import Reader, RowStore
 from dejima.model.changes import Row
 from dejima.model.transactions import StatementResult
 from dejima.sql.catalog import Catalog
 
 if TYPE_CHECKING:
     from dejima.engine.chunks.encoding import ChunkList
+    from dejima.rules.views.inspection import ViewInspector
 
 Operation = tuple[str, Row | None, Row | None]
 """(base table, old image, new image). An image holds the stored values of `RowLayout.columns`."""
@@ -43,7 +44,10 @@ class Backend(Protocol):
     """The result of `find_origin_readers`."""
 
     @property
-    def store(self) -> CommitStore: ...
+    def store(self) -> RowStore: ...
+
+    def create_view_inspector(self, catalog: Catalog) -> "ViewInspector":
+        """Return an inspector of views over `catalog`, whose queries use this connection."""
 
     def define_shared_table(self, name: str, columns: dict[str, Any], select_sql: str) -> Any:
         """Let SQL read `name`, and report client writes to it as `ViewWrite`s. `columns` has their types.

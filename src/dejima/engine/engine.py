@@ -22,12 +22,13 @@ from dejima.engine.waiting import yield_if_due
 from dejima.errors import ConfigurationError
 from dejima.model.changes import LockKey, LockSet, Row, RowUpdate
 from dejima.model.transactions import RefusalError, Statement
-from dejima.sql.catalog import Catalog, Table
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Table
 from dejima.sql.text import quote_names
 
 
 class Engine:
-    """Implements `Database`."""
+    """Implements `Database`, together with a subclass of `Adapter`."""
 
     trial_connection_count = 0
     needs_sync = True
@@ -233,8 +234,8 @@ class Engine:
     def list_tables(self) -> list[Table]:
         return self._store.list_tables()
 
-    def list_view_definitions(self) -> dict[str, list[str]]:
-        return self._store.list_view_definitions()
+    def change_schema(self, change: Callable[[], None]) -> None:
+        change()
 
     def reserve_keys(self, operations: Operations) -> None:
         self._store.reserve_keys(operations)

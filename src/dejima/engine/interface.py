@@ -8,13 +8,15 @@ from typing import TYPE_CHECKING, Any, ClassVar, Protocol, runtime_checkable
 from msgspec import Struct
 
 from dejima.config.model import Retention, SharedTable
+from dejima.engine.definitions import DefinitionTracker
 from dejima.engine.keys.key_changes import KeyChanges
 from dejima.model.changes import LockKey, LockSet, Row, RowChange, RowUpdate, SideEffects
 from dejima.model.transactions import AmendedRow, Refusal, Statement, StatementResult
 
 if TYPE_CHECKING:
     from dejima.engine.chunks.encoding import PackedEffects
-    from dejima.sql.catalog import Catalog, Table
+    from dejima.sql.catalog import Catalog
+    from dejima.sql.definitions import Table
 
 Operations = list[Any]
 """Captured row operations in execution order, opaque outside the adapter.
@@ -254,8 +256,8 @@ class Reader(Protocol):
     def close(self) -> None: ...
 
 
-class CommitStore(Protocol):
-    """A database or a mirror's snapshot of it. An I/O failure raises `StorageError`."""
+class RowStore(Protocol):
+    """Stores commits. An I/O failure raises `StorageError`."""
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         """Store `commits` and `position` in one transaction.
@@ -292,13 +294,19 @@ class CommitStore(Protocol):
     def list_tables(self) -> "list[Table]":
         """Return the definitions of the tables whose operations this store can apply."""
 
-    def list_view_definitions(self) -> dict[str, list[str]]:
-        """Return the SQL of each SQLite view and of its triggers, by the name of the view."""
-
     def reserve_keys(self, operations: Operations) -> None:
         """Never generate a key that `operations`, recovered from a prepare record, insert."""
 
     def close(self) -> None: ...
+
+
+class CommitStore(RowStore, Protocol):
+    """A database or a mirror's snapshot of it, to which a log can be replayed."""
+
+    def create_definition_tracker(self) -> DefinitionTracker: ...
+
+    def change_schema(self, change: Callable[[], None]) -> None:
+        """Call `change`, which alters views through another connection, and adopt its result."""
 
 
 def apply_in_order(store: CommitStore, commits: Sequence[Commit], position: int, now: float) -> None:
@@ -435,6 +443,12 @@ class SupportsPreparedTransactions(Protocol):
 
     def list_prepared(self) -> set[str]:
         """Return the transaction ids of `prepare_session`, also those of earlier processes."""
+
+    def check_resolved(self, transaction_ids: Collection[str]) -> None:
+        """Raise `DejimaError` if one of `transaction_ids` is still prepared."""
+
+    def mark_unlogged(self, transaction_ids: set[str]) -> None:
+        """Let an apply roll back those of `transaction_ids` that block it."""
 
     def discard_prepared(self, transaction_ids: Collection[str]) -> None:
         """Roll back those that are prepared. After a `StorageError`, `check_server` does that."""

@@ -3,13 +3,14 @@
 from collections.abc import Iterable
 
 from dejima.config.model import PeerConfig
+from dejima.sql.syntax import Syntax
 from dejima.sql.tokens import split_words
 
 ORIGIN_FUNCTION = "dejima_origin"
 
 
 def find_origin_readers(
-    config: PeerConfig, definitions: Iterable[tuple[str, str]], dialect: str
+    config: PeerConfig, definitions: Iterable[tuple[str, str]], dialect: Syntax
 ) -> frozenset[str]:
     """Return `ORIGIN_FUNCTION` and the functions and views that lead to it, or nothing if it is unused.
 

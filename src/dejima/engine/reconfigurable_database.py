@@ -1,29 +1,20 @@
 """A member's database whose shares and schema can change while the peer runs."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from functools import partial
-from pathlib import Path
-from typing import TYPE_CHECKING, Any, Protocol, Self, cast
+from typing import TYPE_CHECKING, Any, Self
 
 from msgspec.structs import replace
 
-from dejima.backends.connect import get_dialect
-from dejima.backends.postgresql.pinned_url import PinnedUrl
 from dejima.config.model import Alliance, PeerConfig, Retention
 from dejima.engine import jobs, waiting
 from dejima.engine.chunks.encoding import iterate_operations
 from dejima.engine.chunks.large_steps import capture_step, run_large_step
-from dejima.engine.copies.table_images import (
-    TableImage,
-    create_image,
-    decode_image,
-    install_image,
-    list_image_tables,
-)
+from dejima.engine.copies.table_images import TableImage, decode_image, encode_image, list_image_tables
+from dejima.engine.definitions import DefinitionTracker
 from dejima.engine.interface import (
     Commit,
-    Database,
     Operations,
     Refused,
     Step,
@@ -41,13 +32,13 @@ from dejima.engine.refusals import StepError
 from dejima.errors import ConfigurationError, DejimaError, StorageError
 from dejima.model.changes import LockKey, LockSet
 from dejima.model.transactions import RefusalError, Statement
-from dejima.sql.catalog import KEPT_REASON, Table
+from dejima.sql.catalog import KEPT_REASON
+from dejima.sql.definitions import Table
 
 if TYPE_CHECKING:
-    from dejima.backends.postgresql.connection import Connection
-    from dejima.backends.postgresql.database import PostgresqlDatabase
-    from dejima.backends.sqlite.database import SqliteDatabase
-    from dejima.backends.sqlite.store import ScriptContextFactory
+    from dejima.engine.adapter import Adapter, Reservation
+
+PrepareAdapter = Callable[["Adapter"], None]
 
 
 def _describe_rules(alliance: Alliance, config: PeerConfig) -> object:
@@ -58,22 +49,19 @@ def _describe_rules(alliance: Alliance, config: PeerConfig) -> object:
     return shares, config.managed_tables, config.exempt_tables, config.function_tables
 
 
-class _SupportsTakeover(Protocol):
-    def has_current_schema(self) -> bool: ...
-
-    def take_over(self) -> bool: ...
-
-
 class ManagedDatabase:
     """Runs the protocol's jobs on the current `adapter`. Implements `CommitStore` and `LockEstimator`."""
 
     def __init__(
-        self, open_adapter: Callable[[Alliance, PeerConfig], Database], alliance: Alliance, config: PeerConfig
+        self,
+        open_adapter: Callable[[Alliance, PeerConfig], "Adapter"],
+        alliance: Alliance,
+        config: PeerConfig,
     ) -> None:
         self._open_adapter = open_adapter
         self._alliance, self.config = alliance, config
         self._retention = Retention.from_files(alliance.settings, config)
-        self._reservation: Connection | None = None
+        self._reservation: Reservation | None = None
         self.is_open = False
         self.position = 0
         """That of the last commit whose apply has finished."""
@@ -84,10 +72,10 @@ class ManagedDatabase:
         self.on_tables_logged: Callable[[], None] = lambda: None
         self.on_schema_checked: Callable[[], None] = lambda: None
         """Called within each job that may have accepted direct DDL."""
-        self.create_migration_context: Callable[[], AbstractContextManager[ScriptContextFactory | None]] = (
+        self.create_migration_context: Callable[[], AbstractContextManager[PrepareAdapter | None]] = (
             nullcontext
         )
-        """Its result encloses each script, and may yield a `SqliteStore.create_script_context`."""
+        """Its result encloses each script, and may yield a function for the adapter that will run it."""
         self.is_migrating = False
         self.schema_position = 0
         """No migration or table image follows this position."""
@@ -103,20 +91,15 @@ class ManagedDatabase:
 
     def has_current_schema(self) -> bool:
         """Return whether a standby's rules were compiled for the schema that the database has now."""
-        return cast(_SupportsTakeover, self.adapter).has_current_schema()
+        return self.adapter.has_current_schema()
 
     def pin_url(self, url: str) -> str:
-        """Restrict a PostgreSQL `url` to the server of the last adapter, with the commits applied so far."""
-        if not url or get_dialect(url) == "sqlite":
-            return url
-        last_url = cast("PostgresqlDatabase", self.adapter).store.url
-        pinned_url = PinnedUrl.from_server(url, last_url.server, self.position)
-        pinned_url.start_time = last_url.start_time
-        return pinned_url
+        """Restrict `url` to the server of the last adapter, with the commits applied so far."""
+        return url and self.adapter.pin_url(url, self.position)
 
     def take_over(self) -> Self:
         """Like `open_handle`, but keep an adapter that a standby has opened, unless it is outdated."""
-        if not (self.is_open and cast(_SupportsTakeover, self.adapter).take_over()):
+        if not (self.is_open and self.adapter.take_over()):
             self.close()
             return self.open_handle()
         self.position = self.get_applied_position()
@@ -211,50 +194,25 @@ class ManagedDatabase:
                 self._mark_image_logged(decode_image(image))
 
     def _mark_image_logged(self, image: TableImage) -> None:
-        if not image.partition_changes:
-            return self.mark_logged(image.names)
-        from dejima.backends.postgresql.catalog import partition_layouts
-        from dejima.backends.postgresql.schema import partition_images
-
-        self.set_metadata(partition_layouts.LOGGED_LAYOUT, partition_images.encode_layout(image))
-
-    def _get_postgresql_adapter(self) -> "PostgresqlDatabase | None":
-        is_postgresql = self.url and get_dialect(self.url) == "postgres"
-        return cast("PostgresqlDatabase", self.adapter) if is_postgresql else None
+        if image.partition_changes:
+            self.adapter.mark_partitions_logged(image)
+        else:
+            self.mark_logged(image.names)
 
     def _check_partitions(self) -> Commit | str:
-        if (adapter := self._get_postgresql_adapter()) is None or not adapter.pool.monitor.tracks_partitions:
+        if not (self.url and self.adapter.has_unlogged_partitions()):
             return ""
-        with suppress(StorageError):
-            adapter.requests.check_schema(adapter.store.connection)
-            if not adapter.pool.monitor.has_unlogged_partitions:
-                return ""
         return self._create_partition_commit() or "a direct change of partitions has yet to be logged"
 
     def _create_partition_commit(self) -> Commit | None:
-        if (adapter := self._get_postgresql_adapter()) is None:
-            return None
-        if (monitor := adapter.pool.monitor).problem or not monitor.has_unlogged_partitions:
-            return None
-        from dejima.backends.postgresql.schema import partition_images
-
-        try:
-            return waiting.run_in_thread(
-                partial(partition_images.create_commit, self.pin_url(self.url), adapter.schema.tables)
-            )
-        except StorageError:
-            return None
-        except DejimaError as error:
-            monitor.partition_problem = (
-                f"another connection attached partitions, and {error}: detach them, and attach fewer rows"
-            )
-            return None
+        return self.adapter.create_partition_commit(self.pin_url(self.url)) if self.url else None
 
     def _create_image_commit(self) -> Commit | None:
         if not (names := self._list_managed_tables() & read_unlogged_tables(self) if self.url else set()):
             return None
         try:
-            image = waiting.run_in_thread(partial(create_image, self.pin_url(self.url), self.adapter, names))
+            parts = self.adapter.read_image_parts(self.pin_url(self.url), names)
+            image = waiting.run_in_thread(partial(encode_image, names, parts))
         except (DejimaError, OSError) as error:
             self.close()
             self._open_without_shares()
@@ -280,19 +238,11 @@ class ManagedDatabase:
 
     def _reserve_tables(self, job: jobs.ReserveTables) -> str:
         config = replace(self.config, shares=(), keeps_managed_tables=True)
-        is_sqlite = get_dialect(self.url) == "sqlite"
-        # SQLite cannot reopen under the lock. PostgreSQL's reservation omits the tables that this guards.
-        if is_sqlite or has_sources(job.script):
+        # A reservation omits the tables that this guards.
+        if not self.adapter.can_reopen_reserved or has_sources(job.script):
             self.install_shares(self._alliance, config)
         try:
-            if is_sqlite:
-                update_unlogged_tables(self, parse_unlogged_marker(job.script), ())
-                cast("SqliteDatabase", self.adapter).reserve_migration(job.script)
-                return ""
-            from dejima.backends.postgresql.schema.reservation import reserve_tables
-
-            reserve = partial(reserve_tables, self.pin_url(self.url), config, job.table_oids, job.script)
-            self._reservation = waiting.run_in_thread(reserve)
+            self._reservation = self.adapter.reserve_tables(self.pin_url(self.url), config, job)
         except DejimaError as error:
             return str(error)
         return ""
@@ -355,17 +305,13 @@ class ManagedDatabase:
     def list_tables(self) -> list[Table]:
         return self.adapter.list_tables()
 
-    def list_view_definitions(self) -> dict[str, list[str]]:
-        return self.adapter.list_view_definitions()
+    def create_definition_tracker(self) -> DefinitionTracker:
+        return self.adapter.create_definition_tracker()
 
-    def replace_views(self, views: Mapping[str, list[str]]) -> None:
-        """Repeat direct changes of SQLite views during a replay."""
-        from dejima.backends.sqlite.direct_changes import replace_views
-
-        path = Path(cast("SqliteDatabase", self.adapter).connection.filename)
+    def change_schema(self, change: Callable[[], None]) -> None:
         schema_position = self.schema_position
         self.close()
-        replace_views(path, views)
+        change()
         self.open_handle()
         self.schema_position = schema_position
 
@@ -386,21 +332,21 @@ class ManagedDatabase:
             if commit.table_image:
                 self._apply_image(commit, position, now)
             else:
-                with self.create_migration_context() as create_script_context:
-                    self._apply_script(commit, position, now, create_script_context)
+                with self.create_migration_context() as prepare_adapter:
+                    self._apply_script(commit, position, now, prepare_adapter)
         finally:
             self.is_migrating = False
 
     def _apply_image(self, commit: Commit, position: int, now: float) -> None:
         self.close()
-        install_image(self.pin_url(self.url), commit.table_image)
+        self.adapter.install_image(self.pin_url(self.url), decode_image(commit.table_image))
         self.open_handle()
         self.schema_position = position
         self.apply_commits([commit], position, now)
         self.mark_logged(list_image_tables(commit.table_image))
 
     def _apply_script(
-        self, commit: Commit, position: int, now: float, create_script_context: "ScriptContextFactory | None"
+        self, commit: Commit, position: int, now: float, prepare_adapter: PrepareAdapter | None
     ) -> None:
         """The log has the rows of the managed tables that the script creates or rebuilds."""
         reservation, self._reservation = self._reservation, None
@@ -411,18 +357,15 @@ class ManagedDatabase:
         adopted_tables = parse_unlogged_marker(commit.migration)
         update_unlogged_tables(self, adopted_tables, ())  # Before the apply, so that a crash cannot skip it.
         if reservation is not None:
-            cast("PostgresqlDatabase", self.adapter).store.reservation = reservation
-        if create_script_context is not None:
-            cast("SqliteDatabase", self.adapter).sqlite_store.create_script_context = create_script_context
+            self.adapter.use_reservation(reservation)
+        if prepare_adapter is not None:
+            prepare_adapter(self.adapter)
         self.adapter.apply_migration(commit, position, now)
         self.position = position
         self.close()
         self._open_without_shares()
-        if (adapter := self._get_postgresql_adapter()) and adapter.schema.catalog.partition_roots:
-            from dejima.backends.postgresql.catalog.partition_layouts import mark_migrated_partitions
-
-            with adapter.store.connection.open_session() as session:
-                mark_migrated_partitions(session, commit.migration)
+        if self.url:
+            self.adapter.finish_migration(commit.migration)
         tables = self._list_managed_tables()
         if unlogged_tables - tables - self.adapter.get_catalog().unmanaged_tables:
             tables &= old_tables  # A new name may be that of a renamed table.
@@ -440,8 +383,6 @@ class ManagedDatabase:
 
     def _open(self, alliance: Alliance, config: PeerConfig) -> None:
         self.adapter, self.is_open = self._open_adapter(alliance, config), True
-        if adapter := self._get_postgresql_adapter():
-            adapter.pool.monitor.tracks_partitions = any(
-                table.is_partitioned for table in adapter.schema.tables.values()
-            )
+        if self.url:
+            self.adapter.track_partitions()
         self._alliance, self.config = alliance, config

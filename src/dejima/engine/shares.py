@@ -1,11 +1,11 @@
 """A member's compiled shares."""
 
+from collections.abc import Callable
 from functools import cache, cached_property
 from typing import Any
 
 from msgspec import structs
 
-from dejima.backends.sqlite.timestamp_formats import TimestampFormat, format_timestamps
 from dejima.config.model import Alliance, PeerConfig, Share, SharedTable
 from dejima.engine.absent_members import ABSENT_MEMBER_TABLE, ANALYZED_QUERY, names_absent_members
 from dejima.engine.backend import Backend
@@ -16,15 +16,15 @@ from dejima.engine.steps.row_rules import RejectCheck, compile_reject_checks, pr
 from dejima.engine.suspendable_shares import check_suspendable_shares
 from dejima.errors import ConfigurationError
 from dejima.model.changes import Row
-from dejima.model.values import COLLATIONS, InvalidValueError, RowCanonicalizer, get_collation_name
+from dejima.model.values import InvalidValueError, RowCanonicalizer
 from dejima.rules.putbacks.compile import ROW_NAMES, compile_putback, get_view_sql
 from dejima.rules.putbacks.form import Change, Putback
 from dejima.rules.putbacks.tables import BaseTable
 from dejima.rules.putbacks.triggers import Volatility, find_volatility
 from dejima.rules.rows import build_getter
-from dejima.rules.views.collations import find_collation_conflict
 from dejima.rules.views.columns import ColumnSources, find_column_sources
 from dejima.rules.views.plan import ViewPlan, compile_view
+from dejima.rules.views.syntax import UnsupportedViewError
 from dejima.rules.views.visibility import Cell, list_hiding_cells
 from dejima.sql.catalog import Catalog
 from dejima.sql.text import quote_name
@@ -55,8 +55,8 @@ class SharedView:
         """The `reject` rules with `timing = "before"`. `reject_checks` has the others."""
         self.origin_checks: frozenset[RejectCheck] = frozenset()
         """The rules of either timing whose result can depend on `dejima_origin()`."""
-        self.timestamp_formats: dict[int, TimestampFormat] = {}
-        """By column index, the formats of the timestamps that the putback receives in non-canonical form."""
+        self.timestamp_formats: dict[int, Callable[[str], str]] = {}
+        """By column index, what converts a canonical timestamp to the text that the putback receives."""
         self.base_tables = frozenset(plan.list_tables())
         tables = [BaseTable(name, executor.backend.catalog) for name in self.base_tables]
         self.may_cascade = any(table.has_delete_actions() or table.definition.triggers for table in tables)
@@ -66,8 +66,10 @@ class SharedView:
         self._backend = executor.backend
         self.get_key = build_getter(list(shared_table.columns), shared_table.key)
         dialect = executor.backend.catalog.dialect
-        self._canonicalize_row = RowCanonicalizer(shared_table.columns, dialect).canonicalize_row
-        self._compares_keys_as_text = dialect == "sqlite"
+        self._canonicalize_row = RowCanonicalizer(
+            shared_table.columns, dialect.numeric_text_types
+        ).canonicalize_row
+        self._compares_keys_as_text = dialect.compares_keys_as_text
         self._catalog = executor.backend.catalog
         self._execute_rule, self._lock_query = executor.execute_rule, executor.lock_query
         self._parameter_names = [f"k{index}" for index in range(len(shared_table.key))]
@@ -107,7 +109,7 @@ class SharedView:
         """Return the canonical rows of `change` as the putback receives them."""
         if not (formats := self.timestamp_formats):
             return change
-        return format_timestamps(change[0], formats), format_timestamps(change[1], formats)
+        return _format_row(change[0], formats), _format_row(change[1], formats)
 
     def execute_putback(self, sql: str, parameters: dict[str, Any]) -> list[Row]:
         """Run a statement of `prepared_putback`. Unless the member wrote it, it must not replace a row.
@@ -196,6 +198,13 @@ class SharedView:
         return StepError("duplicate_key", f"{self.label}: two rows have the same key", f"key={key!r:.200}")
 
 
+def _format_row(row: Row | None, formats: dict[int, Callable[[str], str]]) -> Row | None:
+    """Return the canonical `row` with `formats` applied by column index."""
+    return row and tuple(
+        formats[index](value) if value and index in formats else value for index, value in enumerate(row)
+    )
+
+
 def _fold_text(value: object) -> object:
     """Remove the differences that SQLite's NOCASE and RTRIM ignore."""
     return value.lower().rstrip(" ") if isinstance(value, str) else value
@@ -267,25 +276,20 @@ def _compile_view(
     backend: Backend, share: Share, table: SharedTable, catalog: Catalog, file: str
 ) -> tuple[ViewPlan, Any]:
     """Check the view of `share` against the member's own `catalog`, and define its shared table."""
-
-    def run_query(sql: str) -> list[Row]:
-        return backend.fetch_rows(backend.prepare_rule(sql), {})
-
+    inspector = backend.create_view_inspector(catalog)
     sql, key = get_view_sql(share, table, catalog, file), _get_view_key(share)
     if names_absent_members(sql):
         cause = f"the view reads {ABSENT_MEMBER_TABLE}, whose changes no group is sent"
         raise ConfigurationError(file, key, cause, "read it in a putback or a rule")
     try:
-        plan = compile_view(sql, table, catalog, run_query, file, key)
+        plan = compile_view(sql, table, inspector, file, key)
         sql = _add_to_catalog(backend.catalog, share, table, plan, file)
         description = backend.define_shared_table(get_sql_name(share), table.columns, sql)
+        inspector.check_shared_table(get_sql_name(share), plan.list_tables())
     except StepError as error:
         raise _build_rule_error(file, key, error) from None
-    columns = (column for name in plan.list_tables() for column in catalog.tables[name].columns)
-    has_collations = catalog.dialect == "postgres" and any(each.collation for each in columns)
-    if has_collations and (function := find_collation_conflict(get_sql_name(share), run_query)):
-        cause = f"the view passes text of different collations to {function}, which fails on evaluation"
-        raise ConfigurationError(file, key, cause, "add COLLATE to one operand")
+    except UnsupportedViewError as error:
+        raise ConfigurationError(file, key, error.cause, error.fix) from None
     return plan, description
 
 
@@ -303,17 +307,11 @@ def _add_to_catalog(catalog: Catalog, share: Share, table: SharedTable, plan: Vi
     if name in catalog.tables or name in catalog.views:
         cause = f"the name {name} of this shared table is already in use"
         raise ConfigurationError(file, _get_view_key(share), cause, "rename the other table or view")
-    sql = _add_collations(plan, table) if catalog.dialect == "sqlite" else plan.scan_sql
-    catalog.views[name] = sql
+    items = (
+        quote_name(column)
+        if column in plan.numeric_columns
+        else catalog.dialect.format_shared_column(column, shared_type)
+        for column, shared_type in table.columns.items()
+    )
+    sql = catalog.views[name] = f"SELECT {', '.join(items)} FROM ({plan.sql}) AS shared"
     return sql
-
-
-def _add_collations(plan: ViewPlan, table: SharedTable) -> str:
-    """Return `plan.scan_sql`, with columns that compare by value even if they are stored as text."""
-    items = [
-        f"{quote_name(name)} COLLATE {collation} AS {quote_name(name)}"
-        if (collation := get_collation_name(column_type)) in COLLATIONS and name not in plan.numeric_columns
-        else quote_name(name)
-        for name, column_type in table.columns.items()
-    ]
-    return f"SELECT {', '.join(items)} FROM ({plan.sql}) AS shared"

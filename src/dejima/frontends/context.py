@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
-from dejima.backends.connect import get_dialect
+from dejima.backends.connect import select_system
 from dejima.config.launch import PeerLaunch
 from dejima.errors import DejimaError
 from dejima.frontends import limits
@@ -32,10 +32,11 @@ class DataContext:
 
     def __init__(self, service: DataService, launch: PeerLaunch) -> None:
         self.service = service
-        self.dialect = get_dialect(launch.database_url)
+        self.system = select_system(launch.database_url)
+        self.dialect = self.system.load_dialect()
         self.certificate = ClientCertificate(launch)
         self.tokens = TokenSet(launch.write_tokens, launch.read_tokens)
-        self.queries = QueryExecutor(service, is_embedded=self.dialect == "sqlite")
+        self.queries = QueryExecutor(service, self.system)
         self.buffers = BufferBudget()
         self.reload_listeners: list[Callable[[], None]] = []
         self.cancel_functions: dict[CancelKey, Callable[[], None]] = {}

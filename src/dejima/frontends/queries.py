@@ -13,18 +13,16 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import TYPE_CHECKING, TypeVar
+from typing import TypeVar
 
 from msgspec import Struct
 
 from dejima.engine.interface import Reader
+from dejima.engine.system import DatabaseSystem, ReadPipeline
 from dejima.frontends import limits
 from dejima.frontends.snapshots import Snapshot, SnapshotPool
 from dejima.model.transactions import Refusal, RefusalError, Statement, StatementResult, Status
 from dejima.runtime.service import DataService, TakeoverRefusal, create_not_primary_refusal
-
-if TYPE_CHECKING:
-    from dejima.backends.postgresql.query_pipeline import QueryPipeline
 
 INLINE_TIMEOUT_SECONDS = 0.001
 MAX_INLINE_SQL_LENGTH = 2048
@@ -88,9 +86,9 @@ class WorkerQuery:
 class QueryExecutor:
     """Every `reply` is called exactly once on the event loop, possibly before the call returns."""
 
-    def __init__(self, service: DataService, *, is_embedded: bool) -> None:
+    def __init__(self, service: DataService, system: DatabaseSystem) -> None:
         self._service = service
-        self._is_embedded = is_embedded
+        self._is_embedded, self._create_pipeline = system.is_embedded, system.create_read_pipeline
         self._loop = asyncio.get_running_loop()
         self._query_pool = ReadPool("query", limits.QUERY_THREAD_COUNT)
         self._feed_pool = ReadPool("feed", limits.FEED_THREAD_COUNT)
@@ -100,7 +98,7 @@ class QueryExecutor:
         self.snapshots = SnapshotPool(service)
         self._slow_sql: set[str] = set()
         self._worker_queries: set[WorkerQuery] = set()
-        self._pipeline: tuple[QueryPipeline, int] | None = None
+        self._pipeline: tuple[ReadPipeline, int] | None = None
         """With the `rules_version` at which it was opened."""
         self._is_closed = False
         self._not_ready = Refusal(Status.UNAVAILABLE, "not_ready", "the peer is not ready", service.name)
@@ -130,7 +128,7 @@ class QueryExecutor:
             reply(result)
             return None
         query = WorkerQuery(statement, timeout_seconds, snapshot)
-        if self._is_embedded or self._needs_thread(statement.sql) or self._is_closed:
+        if self._create_pipeline is None or self._needs_thread(statement.sql) or self._is_closed:
             self._start_worker_query(query, reply)
         else:
             finish = partial(self._finish_pipelined_query, query, reply, self._service.rules_version)
@@ -182,12 +180,11 @@ class QueryExecutor:
             lambda is_confirmed: reply(result if is_confirmed else create_not_primary_refusal(name))
         )
 
-    def _get_pipeline(self) -> "QueryPipeline":
+    def _get_pipeline(self) -> ReadPipeline:
         if self._pipeline is None or self._pipeline[1] != self._service.rules_version:
-            from dejima.backends.postgresql.query_pipeline import QueryPipeline
-
+            assert self._create_pipeline is not None
             self._close_pipeline()
-            pipeline = QueryPipeline(self._service.open_reader(), self._loop)
+            pipeline = self._create_pipeline(self._service.open_reader(), self._loop)
             self._pipeline = pipeline, self._service.rules_version
         return self._pipeline[0]
 

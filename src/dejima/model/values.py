@@ -8,7 +8,7 @@ import base64
 import json
 import math
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from datetime import UTC, date, datetime
 from decimal import Decimal
@@ -246,10 +246,11 @@ COLLATIONS = {
 class RowCanonicalizer:
     """Converts the database rows of one shared table. Integers from a database already fit 64 bits."""
 
-    def __init__(self, columns: dict[str, ColumnType], dialect: str = "sqlite") -> None:
+    def __init__(
+        self, columns: dict[str, ColumnType], numeric_text_types: Container[ColumnType] = ()
+    ) -> None:
+        """Text in a column of `numeric_text_types` is read as a decimal."""
         self._columns = list(columns.items())
-        # PostgreSQL's numeric arrives as text. No other text can be in a column of these types.
-        numeric_text_types = (ColumnType.INTEGER, ColumnType.FLOAT) if dialect == "postgres" else ()
         self._conversions = [
             (
                 index,

@@ -7,6 +7,8 @@ from itertools import product
 
 from msgspec import structs
 
+from dejima.backends.sqlite.affinity import get_affinity
+from dejima.backends.sqlite.dialect import SQLITE_DIALECT
 from dejima.config.model import ColumnType
 from dejima.proofs.formulas import Formula
 from dejima.proofs.obligations import GET_PUT, DatalogObligation
@@ -26,12 +28,13 @@ from dejima.proofs.symbolic.logic import (
 from dejima.proofs.symbolic.queries import create_scope
 from dejima.proofs.symbolic.relations import Branch, Multiplicity, Relation, Values, declare_relation
 from dejima.proofs.symbolic.scopes import State
+from dejima.proofs.symbolic.selection import get_semantics_class
 from dejima.proofs.symbolic.semantics import Semantics
 from dejima.proofs.symbolic.sqlite import SqliteSemantics
 from dejima.proofs.symbolic.values import SHARED_TYPE_KINDS, Value, are_identical, declare_value, list_terms
 from dejima.rules.datalog import program as syntax
-from dejima.sql.catalog import Catalog, Table
-from dejima.sql.text import get_affinity
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Table
 
 _Bindings = dict[syntax.Expression, Value]
 
@@ -145,7 +148,7 @@ class _Evaluator:
         return bindings[node]
 
 
-def _restrict_table(table: Table, sources: Mapping[str, syntax.Declaration], dialect: str) -> Table:
+def _restrict_table(table: Table, sources: Mapping[str, syntax.Declaration], has_conditions: bool) -> Table:
     """Keep the declared columns of a source, and the constraints that involve no other column."""
     names, columns = sources[table.name].columns.keys(), {column.name: column for column in table.columns}
     foreign_keys = [
@@ -160,10 +163,10 @@ def _restrict_table(table: Table, sources: Mapping[str, syntax.Declaration], dia
         indexes=tuple(
             index
             for index in table.indexes
-            if names >= set(index.columns) and (dialect == "sqlite" or not index.where_sql)
+            if names >= set(index.columns) and (has_conditions or not index.where_sql)
         ),
         foreign_keys=tuple(foreign_keys),
-        checks=table.checks if dialect == "sqlite" else (),
+        checks=table.checks if has_conditions else (),
     )
 
 
@@ -201,12 +204,13 @@ def _list_differences(left: Relation, right: Relation) -> list[Term]:
 def build_datalog_formula(obligation: DatalogObligation) -> Formula:
     """Rules compare values exactly on every database, as SQLite compares values without affinity."""
     program, catalog, semantics = obligation.program, obligation.catalog, SqliteSemantics()
+    has_conditions = get_semantics_class(catalog.dialect) is type(semantics)  # Others would be misread.
     tables = {
-        name: _restrict_table(catalog.tables[name], program.sources, catalog.dialect)
+        name: _restrict_table(catalog.tables[name], program.sources, has_conditions)
         for name in program.sources
     }
     sources = {name: _declare_set(source, semantics) for name, source in program.sources.items()}
-    before = State(semantics, Catalog("sqlite", tables), sources)
+    before = State(semantics, Catalog(SQLITE_DIALECT, tables), sources)
     current = _Evaluator(program, before)
     assumptions = [*_list_schema_constraints(before), *current.list_constraints()]
 

@@ -10,8 +10,10 @@ from dejima.engine.shares import SharedView
 from dejima.rules.datalog.program import Program
 from dejima.rules.datalog.putback import DatalogPutback
 from dejima.rules.putbacks.compile import ROW_NAMES
-from dejima.sql.catalog import Catalog, ForeignKey
-from dejima.sql.tokens import is_blank, split_tokens
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import ForeignKey
+from dejima.sql.dialect import Dialect
+from dejima.sql.tokens import is_blank
 
 GET_PUT, PUT_GET = "GetPut", "PutGet"
 PASSIVE_ACTIONS = ("NO ACTION", "RESTRICT")
@@ -80,9 +82,9 @@ def list_obligations(view: SharedView, catalog: Catalog, derives_rows: bool) -> 
 
 
 @lru_cache(4096)
-def list_tokens(sql: str, dialect: str) -> tuple[str, ...]:
+def list_tokens(sql: str, dialect: Dialect) -> tuple[str, ...]:
     """Return the tokens of `sql` without blanks. Names are unquoted and in lower case."""
-    tokens = (token for token in split_tokens(sql, dialect) if not is_blank(token))
+    tokens = (token for token in dialect.split_tokens(sql) if not is_blank(token))
     return tuple(token if token[0] == "'" else token.strip('"`[]').lower() for token in tokens)
 
 

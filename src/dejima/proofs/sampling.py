@@ -10,7 +10,7 @@ from dejima.config.model import ColumnType
 from dejima.model.values import InvalidValueError, canonicalize_value
 from dejima.proofs.obligations import Obligation, SqlObligation, list_tokens
 from dejima.proofs.scenarios import ColumnName, Tables, build_sample
-from dejima.sql.catalog import Column
+from dejima.sql.definitions import Column
 
 MAX_ROW_COUNT = 3
 SAMPLE_COUNT = 3

@@ -9,7 +9,7 @@ from dejima.engine.steps.execution import SqlExecutor
 from dejima.model.changes import Row
 from dejima.proofs.obligations import Obligation
 from dejima.proofs.scenarios import Tables, build_sample, infer_column_types
-from dejima.sql.text import quote_names, quote_table
+from dejima.sql.text import quote_names
 
 
 class Sandbox:
@@ -62,8 +62,8 @@ class Sandbox:
             if column.name in row or not (column.is_nullable or column.default_sql)
         }
         parameters = {f"value_{index}": value for index, value in enumerate(values.values())}
-        override = " OVERRIDING SYSTEM VALUE" if self._catalog.dialect == "postgres" else ""
-        target = f"{quote_table(name, self._catalog.dialect)} ({quote_names(values)}){override}"
+        dialect = self._catalog.dialect
+        target = f"{dialect.quote_table(name)} ({quote_names(values)}){dialect.identity_override_clause}"
         self._backend.push_savepoint()
         try:
             self.execute_sql(f"INSERT INTO {target} VALUES (:{', :'.join(parameters)})", parameters)
@@ -78,7 +78,7 @@ class Sandbox:
         return {
             name: self.execute_sql(
                 f"SELECT {quote_names(column.name for column in table.columns)} "
-                f"FROM {quote_table(name, self._catalog.dialect)}"
+                f"FROM {self._catalog.dialect.quote_table(name)}"
             )
             for name, table in self._catalog.tables.items()
         }

@@ -76,9 +76,9 @@ def infer_column_types(obligation: Obligation) -> dict[ColumnName, ColumnType]:
     if isinstance(obligation, DatalogObligation):
         for name, source in obligation.program.sources.items():
             for column_name, declared_type in source.columns.items():
-                if catalog.dialect == "sqlite" or declared_type is not ColumnType.TEXT:
+                if not catalog.dialect.enforces_column_types or declared_type is not ColumnType.TEXT:
                     types[name, column_name] = declared_type
-    elif isinstance(obligation, SqlObligation) and catalog.dialect == "sqlite":
+    elif isinstance(obligation, SqlObligation) and not catalog.dialect.enforces_column_types:
         query = resolve_query(parse_select(obligation.view, catalog.dialect)[0], catalog)
         for name, shared_type in obligation.shared_table.columns.items():
             for origin in _iterate_origins(query, name.lower()):

@@ -10,7 +10,7 @@ from itertools import repeat
 from msgspec import Struct, structs
 
 from dejima.proofs.obligations import Obligation, SqlObligation
-from dejima.sql.tokens import split_tokens
+from dejima.sql.dialect import Dialect
 
 _MAX_DIGIT_COUNT = 9
 """A longer literal can have another SQL type."""
@@ -23,10 +23,10 @@ class Template(Struct):
 
 
 @lru_cache(4096)
-def _split_literals(sql: str, dialect: str) -> tuple[list[str], list[str]]:
+def _split_literals(sql: str, dialect: Dialect) -> tuple[list[str], list[str]]:
     """Return the texts around the integer literals of `sql`, and the literals."""
     texts, literals = [""], []
-    for token in split_tokens(sql, dialect):
+    for token in dialect.split_tokens(sql):
         if token.isascii() and token.isdigit() and len(token) <= _MAX_DIGIT_COUNT:
             texts.append("")
             literals.append(token)

@@ -10,7 +10,7 @@ from threading import Event, Lock, RLock, Thread
 
 import apsw
 
-from dejima.backends.connect import get_sqlite_path
+from dejima.backends.connect import get_sqlite_path, select_system
 from dejima.backends.sqlite.connection import open_connection
 from dejima.backends.sqlite.damage import check_marked_database, check_structure
 from dejima.backends.sqlite.direct_changes import (
@@ -210,13 +210,9 @@ class StandbyStore:
         self._stop_event.set()
         self._thread.join(UNBLOCK_INTERVAL_SECONDS)
         while self._path is None and self._thread.is_alive():
-            from dejima.backends.postgresql.apply.prepared import cancel_waiting_ddl
-            from dejima.backends.postgresql.connection import Connection
-            from dejima.backends.postgresql.takeover import end_blocking_writers
-
-            with suppress(StorageError), closing(Connection(self._get_launch().database_url)) as connection:
-                end_blocking_writers(connection)
-                cancel_waiting_ddl(connection)
+            url = self._get_launch().database_url
+            with suppress(StorageError):
+                select_system(url).unblock_standby(url)
             self._thread.join(UNBLOCK_INTERVAL_SECONDS)
 
     def stop_following(self) -> LogFollower | None:

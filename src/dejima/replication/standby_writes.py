@@ -17,8 +17,7 @@ from dejima.backends.sqlite.direct_changes import (
     has_logged_indexes,
     import_attached_tables,
 )
-from dejima.backends.sqlite.store import ScriptContextFactory
-from dejima.engine.reconfigurable_database import ManagedDatabase
+from dejima.engine.reconfigurable_database import ManagedDatabase, PrepareAdapter
 from dejima.errors import StorageError
 from dejima.replication.imported_rows import (
     Digests,
@@ -59,7 +58,7 @@ class DirectWriteKeeper:
         record_digests(self._path, digests)
 
     @contextmanager
-    def track_migration(self) -> Iterator[ScriptContextFactory]:
+    def track_migration(self) -> Iterator[PrepareAdapter]:
         """Implement `ManagedDatabase.create_migration_context`."""
         digests: Digests = {}
 
@@ -70,7 +69,10 @@ class DirectWriteKeeper:
             yield
             digests.update(compute_digests(connection))
 
-        yield track_script
+        def prepare_adapter(adapter: object) -> None:
+            cast("SqliteDatabase", adapter).sqlite_store.create_script_context = track_script
+
+        yield prepare_adapter
         record_digests(self._path, digests)
 
     def keep_uncopied_rows(self, *, is_export: bool, has_indexes: bool) -> None:

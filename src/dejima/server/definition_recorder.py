@@ -3,9 +3,7 @@
 from collections.abc import Callable
 from contextlib import suppress
 
-from dejima.backends.sqlite.store import BlockedWriteError
 from dejima.engine import waiting
-from dejima.errors import StorageError
 from dejima.server.peer_storage import PeerStorage
 from dejima.storage.log import Log
 from dejima.storage.table_definitions import record_definitions, write_definitions
@@ -24,13 +22,12 @@ class DefinitionRecorder:
         version = database.adapter, database.adapter.get_outside_version(), table_names
         if version == self._version or database.adapter.get_problem() or self._has_queued_migration():
             return
-        is_sqlite = database.adapter.get_catalog().dialect == "sqlite"
-        with suppress(BlockedWriteError if is_sqlite else StorageError):  # The next call tries again.
+        with suppress(database.adapter.retryable_error_type):  # The next call tries again.
             history = record_definitions(storage.history, database, self._table_names, table_names)
             if history != storage.history:
                 # Before the log, or a start would take a later offline change for one that a backup lacks.
                 write_definitions(database, history)
-                if is_sqlite:
+                if storage.system.is_embedded:  # Its sync would block the event loop.
                     waiting.run_in_thread(database.sync_commits)
                 else:
                     database.sync_commits()

@@ -7,14 +7,11 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from typing import NamedTuple
 
-import apsw
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from dejima.backends.connect import get_sqlite_path
-from dejima.backends.sqlite.connection import open_writer
-from dejima.backends.sqlite.guards import install_guards
-from dejima.backends.sqlite.schema import PROTOCOL_TABLES
+from dejima.backends.connect import get_sqlite_path, select_system
+from dejima.backends.sqlite.schema import read_definitions
 from dejima.config.launch import PeerLaunch
 from dejima.engine.commits.key_history_expiry import TIME_BEFORE_KEY_HISTORIES
 from dejima.engine.commits.metadata import MIGRATION_RECORDS
@@ -38,7 +35,6 @@ from dejima.storage.coverage import Coverage, compute_coverage
 from dejima.storage.directory import LogDirectory
 from dejima.storage.files import create_directory, get_lock_path, lock_database_file
 from dejima.storage.interface import LogCopy
-from dejima.storage.mirror import read_definitions
 from dejima.storage.replaced_rows import get_replaced_rows_path
 from dejima.storage.replacement import list_replaced_databases
 from dejima.storage.replay import ColumnChangeError, read_current_records
@@ -163,7 +159,9 @@ def _open_surviving_database(
     database = storage.managed_database
     database = database if database.is_open else database.open_handle()
     if isinstance(database.adapter, SupportsPreparedTransactions) and not discards_log:
-        storage.check_resolved(database.adapter.list_prepared())  # The next start would roll them back.
+        database.adapter.check_resolved(
+            database.adapter.list_prepared()
+        )  # The next start would roll them back.
     position, applied_time = database.get_applied_position(), database.get_applied_time()
     return database, SurvivingState(position, applied_time, is_complete, has_logged_commits), kept_state
 
@@ -196,7 +194,7 @@ def uninstall_peer(
             )
         with closing(storages[0].managed_database):
             cause = _apply_log(launch, storages[0], copies, discards_log)
-        _remove_objects(launch.name, storages[0].database_url)
+        select_system(launch.database_url).uninstall_objects(storages[0].database_url, launch.name)
         path = get_sqlite_path(launch.database_url)
         definitions = read_definitions(path) if path else []
         origin_readers = [name for name, sql in definitions if ORIGIN_FUNCTION in (sql or "").lower()]
@@ -204,7 +202,7 @@ def uninstall_peer(
             return Uninstallation(cause, [], origin_readers)
         for standby in standbys if path else ():
             if read_definitions(_get_database_path(standby)):
-                _remove_objects(standby.name, standby.database_url)
+                select_system(launch.database_url).uninstall_objects(standby.database_url, standby.name)
         kept_paths: list[Path] = []
         for replica, storage in zip(launches, storages, strict=True):
             replaced_paths = list_replaced_databases(_get_database_path(replica)) if path else []
@@ -290,20 +288,6 @@ def _create_unapplied_error(launch: PeerLaunch, cause: str) -> DejimaError:
         f"the log of {launch.name} has commits that the database lacks: {cause}\n"
         "Correct or restore the database, and start the peer. To give those commits up, pass --discard-log."
     )
-
-
-def _remove_objects(name: str, database_url: str) -> None:
-    if (path := get_sqlite_path(database_url)) is None:
-        from dejima.backends.postgresql.schema.installation import uninstall_objects
-
-        return uninstall_objects(database_url)
-    try:
-        with closing(open_writer(str(path), durable=True)) as connection, connection:
-            install_guards(connection, [], name)
-            for table in PROTOCOL_TABLES:
-                connection.execute(f"DROP TABLE IF EXISTS {table}")
-    except apsw.Error as error:
-        raise DejimaError(f"cannot remove the peer's tables from {path}: {error}") from None
 
 
 def _lock_log(launch: PeerLaunch) -> LogDirectory:

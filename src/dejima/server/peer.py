@@ -10,7 +10,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from dejima.backends.connect import get_dialect, get_sqlite_path
+from dejima.backends.connect import select_system
 from dejima.config.document import read_text
 from dejima.config.idempotency_secret import read_idempotency_secret
 from dejima.config.launch import Launch, PeerLaunch
@@ -45,8 +45,7 @@ from dejima.storage.replaced_rows import append_replaced_rows, get_replaced_rows
 
 def import_peer_modules(launch: PeerLaunch) -> None:
     """Load what `start_peer` would import lazily, so that a promotion does not wait for it."""
-    dialect = "sqlite" if get_sqlite_path(launch.database_url) else "postgresql"
-    import_module(f"dejima.backends.{dialect}.database")
+    select_system(launch.database_url).import_adapter()
     if launch.sql_address:
         import_module("dejima.frontends.pgwire.server")
 
@@ -120,7 +119,7 @@ async def start_peer(
     else:
         resources.push_async_callback(primary.close)
         await primary.replicate_log()
-        if primary.database_path is None:
+        if not storage.system.is_embedded:
             primary.start_task(watch_database_server(primary, launch.database_url, storage.managed_database))
     recovery = await storage.retry_while_unavailable(partial(storage.recover_database, primary), primary)
     managed_database = resources.enter_context(closing(storage.managed_database))
@@ -172,7 +171,7 @@ async def start_peer(
     create_service = RunningPeer if primary is None else partial(PrimaryService, primary)
     service = create_service(launch, peer, managed_database, driver, storage.history)
     resources.callback(asyncio.create_task(service.watch_database()).cancel)
-    if get_dialect(launch.database_url) == "postgres":
+    if not storage.system.is_embedded:
         replies = watch_server_replies(managed_database)
         resources.callback(asyncio.create_task(replies).cancel)
     sweeps = run_sweeps(launch, driver, recovery.clock.read_time, service.is_ready)

@@ -7,12 +7,11 @@ from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar, cast
+from typing import TYPE_CHECKING, Any, TypeVar
 
 from msgspec.structs import replace
 
-from dejima.backends.connect import get_sqlite_path, open_database
-from dejima.backends.postgresql.pinned_url import PinnedUrl
+from dejima.backends.connect import get_sqlite_path, open_database, select_system
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import NO_MIRROR
@@ -39,7 +38,7 @@ from dejima.storage.follower import LogFollower
 from dejima.storage.interface import Expiry, Mirror, MirrorUnavailableError
 from dejima.storage.log import Log, decode_records
 from dejima.storage.merged_log import MergedLog, merge_copies
-from dejima.storage.mirror import RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, DirectoryMirror, read_definitions
+from dejima.storage.mirror import RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT, DirectoryMirror
 from dejima.storage.recovery import Recovery, recover_database
 from dejima.storage.replay import (
     check_continuity,
@@ -55,8 +54,7 @@ from dejima.storage.table_definitions import read_history_with_definitions, reco
 from dejima.storage.unmanaged_tables import mark_outdated_tables
 
 if TYPE_CHECKING:
-    from dejima.backends.postgresql.connection import Connection
-    from dejima.backends.postgresql.database import PostgresqlDatabase
+    from dejima.engine.adapter import Adapter
 
 RETRY_SECONDS = 0.2
 STANDBY_TIMEOUT_SECONDS = 5.0
@@ -85,12 +83,13 @@ class PeerStorage:
         self._manages_replayed_tables = False
         """Set only after a failed replay, because finding those tables reads the log again."""
         self._follower: LogFollower | None = None
+        self.system = select_system(launch.database_url)
         self._database_path = get_sqlite_path(launch.database_url)
         self._log: Log | None = None
         self._table_versions: dict[str, bytes] = {}
         self.history = TimelineHistory()
         self.database_url = launch.database_url
-        """A recovery restricts it to the PostgreSQL server that it selects."""
+        """A recovery restricts it to the server that it selects."""
         self.keeps_prepared = False
         """If set, a recovery raises `DejimaError` instead of rolling back a prepared transaction."""
         self.open_listeners: list[Callable[[], None]] = []
@@ -141,7 +140,7 @@ class PeerStorage:
             self._is_database_known = False  # A failed replay may have stored a part of its commits.
             if not isinstance(error, LogGapError):
                 raise
-            if self._database_path is None and not self._manages_replayed_tables:
+            if not self.system.is_embedded and not self._manages_replayed_tables:
                 self._manages_replayed_tables = True
                 return self.recover_database(primary, accepts_gap=accepts_gap)
             self._gap_deadline = self._gap_deadline or time.monotonic() + STANDBY_TIMEOUT_SECONDS
@@ -154,15 +153,14 @@ class PeerStorage:
         if isinstance(self.mirror, RemoteMirror):
             self.mirror.connect()
         follower, self._follower = self._follower, None
-        self._ends_other_writers = primary is not None and self._database_path is None
+        self._ends_other_writers = primary is not None and not self.system.is_embedded
         self.database_url = self._launch.database_url
         if not self.managed_database.is_open:
             self.check_installation()
         standbys = primary.list_snapshot_sources() if primary else []
 
         def open_selected_database() -> ManagedDatabase:
-            if self._database_path is None:
-                self._select_server(follower)
+            self._select_server(follower)
             return self._open_database(standbys if self._manages_replayed_tables else [], accepts_gap)
 
         recovery = recover_database(
@@ -185,7 +183,6 @@ class PeerStorage:
 
     def _select_server(self, follower: LogFollower | None) -> None:
         """The local log must have been reconciled with the mirror."""
-        from dejima.backends.postgresql.server_selection import select_server
 
         def read_last_history() -> TimelineHistory:
             records = (
@@ -195,18 +192,11 @@ class PeerStorage:
             header = next(headers, follower.state.header if follower else None)
             return header.history if header else TimelineHistory()
 
-        url = self.database_url = select_server(
-            self._launch.database_url, read_last_history, self._launch.peer
-        )
-        database = self.managed_database
-        if isinstance(url, PinnedUrl) and not (
-            database.is_open and self._get_connection().server == url.server
-        ):
+        url = self.system.select_server(self._launch.database_url, read_last_history, self._launch.peer)
+        self.database_url, database = url or self._launch.database_url, self.managed_database
+        if url and not (database.is_open and database.adapter.is_connected_to(url)):
             database.close()
             self.check_installation()
-
-    def _get_connection(self) -> "Connection":
-        return cast("PostgresqlDatabase", self.managed_database.adapter).store.connection
 
     def _find_unlogged_tables(self, state: RecoveredState) -> None:
         """A standby or a restored backup may have guards on a table that was unmanaged at the log's end."""
@@ -233,7 +223,7 @@ class PeerStorage:
             ):
                 transaction_ids.difference_update(list_live_transactions(copy, database.position))
                 if self.keeps_prepared:
-                    self.check_resolved(transaction_ids)
+                    adapter.check_resolved(transaction_ids)
                 if transaction_ids and not accepts_gap:
                     check_continuity(copy, database.position)
                     state = recover_state(read_current_records(self.local))
@@ -242,7 +232,7 @@ class PeerStorage:
                     elif state.position == database.position or not _may_change_guards(copy, database):
                         # They stay until the log has been checked, unless they block its replay.
                         self.unlogged_prepared_ids = transaction_ids
-                        cast("PostgresqlDatabase", adapter).blockers.unlogged_prepared_ids = transaction_ids
+                        adapter.mark_unlogged(transaction_ids)
                 if self._ends_other_writers and not transaction_ids <= self._unknown_prepared_ids:
                     self._unknown_prepared_ids = transaction_ids
                     raise DatabaseUnavailableError(
@@ -252,14 +242,8 @@ class PeerStorage:
             cleanup.pop_all()
         return database
 
-    def check_resolved(self, transaction_ids: set[str]) -> None:
-        """Raise `DejimaError` if the open PostgreSQL database holds one of `transaction_ids` as prepared."""
-        from dejima.backends.postgresql.apply.prepared import check_resolved
-
-        check_resolved(self._get_connection(), transaction_ids)
-
     def _manage_replayed_tables(self, database: ManagedDatabase, copy: MergedLog) -> None:
-        """PostgreSQL applies commits only to managed tables, and the files may have released some since."""
+        """A server applies commits only to managed tables, and the files may have released some since."""
         config = self._launch.peer
         names = list_replayed_tables(copy, database.position) if copy.describe_log().segments else set()
         exempt_tables = tuple(name for name in config.exempt_tables if name not in names)
@@ -318,10 +302,7 @@ class PeerStorage:
             old_versions, versions = state.header.table_versions if state.header else {}, self._table_versions
             unaltered_names = {name for name, _ in old_versions.items() & versions.items()}
             self.history = record_definitions(self.history, database, old_versions, versions, unaltered_names)
-            if self._database_path is None:
-                from dejima.backends.postgresql.server_selection import record_server
-
-                self.history = record_server(self.history, self._get_connection())
+            self.history = self.managed_database.adapter.record_server(self.history)
             create_header = partial(self.create_header, recovery.clock.read_time)
         if replicator is None:
             self._log = Log(self.local, self.mirror, create_header)
@@ -369,21 +350,17 @@ class PeerStorage:
                     event = "mirror_unavailable" if is_mirror else "database_unavailable"
                     logger.warning(event, extra={"cause": last_cause})
                 await asyncio.sleep(RETRY_SECONDS)
-                if primary is not None and self._database_path is None:
+                if primary is not None and not self.system.is_embedded:
                     await primary.check_not_replaced()
 
-    def _open_adapter(self, alliance: Alliance, config: PeerConfig) -> Database:
+    def _open_adapter(self, alliance: Alliance, config: PeerConfig) -> "Adapter":
         for listener in self.open_listeners:
             listener()
         url = self.database_url
         if self._is_database_known:
             url = self.managed_database.pin_url(url)
         if self._ends_other_writers:
-            from dejima.backends.postgresql.connection import Connection
-            from dejima.backends.postgresql.takeover import end_other_writers
-
-            with closing(Connection(url)) as connection:
-                end_other_writers(connection)
+            self.system.end_other_writers(url)
         database = open_database(alliance, config, url, is_standby=self._is_standby)
         if self._is_database_known:
             with ExitStack() as cleanup:
@@ -412,13 +389,7 @@ class PeerStorage:
                 self._log.append_header()
 
     def is_uninstalled(self) -> bool:
-        """An empty SQLite database does not count, because its mirror can replace it without loss."""
-        if self._database_path is not None:
-            definitions = read_definitions(self._database_path)
-            return bool(definitions) and "dejima_commits" not in dict(definitions)
-        from dejima.backends.postgresql.schema.installation import is_installed
-
-        return not is_installed(self.database_url)
+        return self.system.is_uninstalled(self.database_url)
 
 
 def _is_log_incomplete(state: RecoveredState, database_position: int) -> bool:

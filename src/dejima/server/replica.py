@@ -11,7 +11,7 @@ from random import SystemRandom
 
 from msgspec import msgpack
 
-from dejima.backends.connect import get_sqlite_path
+from dejima.backends.connect import select_system
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.frontends.certificate import copy_client_key, load_tls_context, replace_client_key
 from dejima.frontends.standby import start_standby_api
@@ -46,7 +46,7 @@ async def start_replica(process: NodeProcess, launch: PeerLaunch) -> None:
     import_peer_modules(launch)
     storage = process.resources.enter_context(closing(PeerStorage(launch, process.identity, is_standby=True)))
     process.resources.callback(storage.managed_database.close)
-    if get_sqlite_path(launch.database_url):
+    if storage.system.is_embedded:
         storage.check_installation()
     for upload_path in process.data_directory.glob("*.upload"):
         upload_path.unlink()
@@ -148,7 +148,7 @@ async def _run_standby(
             store, process.identity, process.failure, digests, partial(probe_database, launch.database_url)
         )
         server.primary_epoch = read_primary_epoch(process.data_directory)
-        if get_sqlite_path(launch.database_url) is None:
+        if not select_system(launch.database_url).is_embedded:
             await server.update_database_reachability()
             resources.callback(asyncio.create_task(server.watch_database_reachability()).cancel)
         loop = asyncio.get_running_loop()

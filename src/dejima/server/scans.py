@@ -5,9 +5,9 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from functools import partial
-from typing import TYPE_CHECKING, Any, cast
+from typing import Any
 
-from dejima.backends.connect import get_dialect
+from dejima.backends.connect import check_migration, connect_snapshot, select_system
 from dejima.config.model import Alliance, PeerConfig, Share, SharedTable
 from dejima.engine.copies.read_snapshots import ConstraintQueries, ReadSnapshot, ViewQueries
 from dejima.engine.copies.scans import (
@@ -20,7 +20,6 @@ from dejima.engine.copies.scans import (
     ScanPriority,
     Snapshot,
 )
-from dejima.engine.engine import Engine
 from dejima.engine.interface import Database
 from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.runtime.jobs import JobRunner
@@ -45,7 +44,9 @@ def _run_on_snapshot(
         rules = DatalogShare(share, views[share.group, share.table][1], catalog)
         constraints[share.group, share.table] = rules.render_constraints(catalog.tables.keys())
     with closing(
-        ReadSnapshot(database_url, views, constraints=constraints, unique_views=unique_views)
+        ReadSnapshot(
+            connect_snapshot(database_url), views, constraints=constraints, unique_views=unique_views
+        )
     ) as snapshot:
         snapshot.priority = priority
         yield from job(snapshot)
@@ -57,7 +58,7 @@ class _FirstStartSnapshot(ReadSnapshot):
     def __init__(
         self, url: str, views: ViewQueries, unique_views: set[tuple[str, str]], database: Database
     ) -> None:
-        super().__init__(url, views, unique_views=unique_views)
+        super().__init__(connect_snapshot(url), views, unique_views=unique_views)
         self.priority, self._database = ScanPriority.HIGH, database
 
     def describe_invalid_row(self, group: str, table: str) -> str:
@@ -65,9 +66,6 @@ class _FirstStartSnapshot(ReadSnapshot):
             deque(self._database.scan_shared_table(group, table), maxlen=0)
         return cause
 
-
-if TYPE_CHECKING:
-    from dejima.backends.postgresql.database import PostgresqlDatabase
 
 SESSION_GRACE_SECONDS = 1.0
 
@@ -101,6 +99,7 @@ class ChildScanRunner:
         self._database = database
         self._scanner: Scanner | None = None
         self._lock = asyncio.Lock()
+        self._system = select_system(database_url)
         self._tasks: dict[_ChildScan, asyncio.Task[None]] = {}
 
     def start_scan(self, job: Callable[[Snapshot], Iterator[Result]], is_idle: bool = False) -> Scan[Result]:
@@ -109,15 +108,13 @@ class ChildScanRunner:
         names = [(share.group, share.table) for share in self._database.config.shares]
         views = {name: adapter.describe_shared_table(*name) for name in names}
         unique_views = {
-            (view.group, view.table)
-            for view in cast(Engine, adapter).views.values()
-            if view.plan.has_unique_key
+            (view.group, view.table) for view in adapter.views.values() if view.plan.has_unique_key
         }
         if is_idle and self._database.position == 0 and self.job_runner is not None and not datalog_shares:
             scan = InlineScan[Result]()
 
             def run_job() -> None:
-                if get_dialect(url) == "sqlite":
+                if self._system.is_embedded:
                     return scan.run_job(job, adapter)
                 with closing(_FirstStartSnapshot(url, views, unique_views, adapter)) as snapshot:
                     scan.run_job(job, snapshot)
@@ -140,12 +137,10 @@ class ChildScanRunner:
     def start_migration_check(
         self, alliance: Alliance, config: PeerConfig, views: list[MigrationView]
     ) -> Scan[MigrationVerdict]:
-        from dejima.engine.migrations.check import check_migration
-
         url = self._database.pin_url(self._database_url)
         running_rules = self._database.config, self.get_catalog()
         scan = self._start_job(partial(check_migration, url, alliance, config, views, running_rules))
-        if config.migration_sql and get_dialect(self._database_url) == "postgres":
+        if config.migration_sql and not self._system.is_embedded:
             self._abort_sessions_later(scan)
         return scan
 
@@ -154,7 +149,7 @@ class ChildScanRunner:
 
         def abort_sessions() -> None:
             if check in self._tasks:
-                cast("PostgresqlDatabase", self._database.adapter).session_host.abort_transactions()
+                self._database.adapter.abort_sessions()
                 self._abort_sessions_later(check)
 
         asyncio.get_running_loop().call_later(SESSION_GRACE_SECONDS, abort_sessions)

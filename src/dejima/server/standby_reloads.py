@@ -2,8 +2,8 @@
 
 from collections.abc import Callable
 
+from dejima.backends.connect import check_rules
 from dejima.config.launch import Launch, PeerLaunch
-from dejima.engine.rule_check import check_rules
 from dejima.server.peer import get_current_launch
 from dejima.server.process import NodeProcess
 from dejima.server.reloads import Activation

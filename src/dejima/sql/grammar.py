@@ -5,17 +5,13 @@ from typing import Any
 
 from sqlglot import Dialect, Parser, TokenType, exp
 
+from dejima.sql.syntax import Syntax
+
 UNARY_PLUS = "+"
 """The function name that stands for this operator. In SQLite it removes the affinity of its operand."""
 
-_POSTGRES_CALL_SYNTAXES = (
-    *("CAST", "EXTRACT", "JSON_OBJECT", "JSON_TABLE", "OVERLAY"),
-    *("POSITION", "SUBSTRING", "TRIM", "XMLELEMENT", "XMLTABLE"),
-)
-"""The functions whose arguments are separated by keywords."""
 
-
-def _parse_sqlite_cast(parser: Any) -> exp.Expr:
+def _parse_untyped_cast(parser: Any) -> exp.Expr:
     """Keep the type name as written, because it selects the affinity. sqlglot renders NUMERIC as REAL."""
     operand = parser._parse_assignment()
     if not parser._match(TokenType.ALIAS):
@@ -38,12 +34,14 @@ def _parse_parameter(parser: Any) -> exp.Expr | None:
 
 
 @cache
-def get_parser_class(dialect: str) -> type[Parser]:
+def get_parser_class(syntax: Syntax) -> type[Parser]:
     """Return a parser that keeps each function call as an `exp.Anonymous` instead of translating it."""
-    base = Dialect.get_or_raise(dialect).parser_class
-    function_parsers: dict[str, Any] = {"CAST": _parse_sqlite_cast}
-    if dialect == "postgres":
-        function_parsers = {name: base.FUNCTION_PARSERS[name] for name in _POSTGRES_CALL_SYNTAXES}
+    base = Dialect.get_or_raise(syntax.grammar_name).parser_class
+    function_parsers: dict[str, Any] = {
+        name: base.FUNCTION_PARSERS[name] for name in syntax.keyword_functions
+    }
+    if not syntax.has_typed_casts:
+        function_parsers["CAST"] = _parse_untyped_cast
     members = {
         "FUNCTIONS": {},
         "FUNCTION_PARSERS": function_parsers,

@@ -1,8 +1,9 @@
-"""Expands `IN (:name)` whose parameter is a list, which neither database can bind."""
+"""Expands `IN (:name)` whose parameter is a list, which no database can bind."""
 
 from typing import Any
 
 from dejima.sql.errors import StatementError
+from dejima.sql.syntax import Syntax
 from dejima.sql.tokens import Tokens, is_parameter
 
 MAX_ELEMENT_COUNT = 10_000
@@ -14,12 +15,12 @@ def get_list_name(name: str) -> str:
     return name.rpartition("_element_")[0].removeprefix("_") if name.startswith("_") else ""
 
 
-def expand_list_parameters(sql: str, parameters: dict[str, Any], dialect: str) -> str:
+def expand_list_parameters(sql: str, parameters: dict[str, Any], syntax: Syntax) -> str:
     """Return `sql` with one parameter per list element, and add these to `parameters`.
 
     A short list repeats its last element up to a power of two, so that few templates serve all lengths.
     """
-    tokens = Tokens(sql, dialect)
+    tokens = Tokens(sql, syntax)
     pieces: list[str] = []
     offset = element_count = 0
     for index in range(len(tokens.items) - 4):
@@ -37,9 +38,9 @@ def expand_list_parameters(sql: str, parameters: dict[str, Any], dialect: str) -
         values = {f"_{name}_element_{number}": element for number, element in enumerate(elements)}
         parameters.update(values)
         start, predicate = index, f"IN ({', '.join(f':{each}' for each in values)})"
-        if not elements and dialect == "postgres":
+        if not elements:
             start -= tokens[index - 1] == "not"
-            predicate = " <> ALL ('{}')" if start < index else " = ANY ('{}')"
+            predicate = syntax.format_empty_list_test(is_negated=start < index)
         pieces += sql[offset : tokens.items[start].start], predicate
         offset = tokens.items[index + 3].end
     return "".join(pieces) + sql[offset:]

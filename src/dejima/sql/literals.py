@@ -15,8 +15,8 @@ from itertools import accumulate, pairwise
 from typing import Any
 
 from dejima.sql.catalog import Catalog
-from dejima.sql.functions import DETERMINISTIC_FUNCTIONS
-from dejima.sql.tokens import is_blank, split_tokens
+from dejima.sql.dialect import Dialect
+from dejima.sql.tokens import is_blank
 
 LITERAL_PREFIX = "_literal_"
 MAX_LIFTED_COUNT = 1000
@@ -70,7 +70,6 @@ _TYPED_LISTS = {"IN", "VALUES", "ANY", "ALL", "COALESCE", "NULLIF", "LOWER", "UP
 """PostgreSQL infers the type of a parameter that is a whole item in the parentheses after these words."""
 _OUTPUT_REFERENCES = {"DISTINCT", "GROUP", "ORDER", "OVER"}
 """The clauses that these words start may repeat an expression of the select list, or name it by number."""
-_INTERVAL_CASTS = {("::", "INTERVAL"), ("AS", "INTERVAL")}
 _SIGN_DEPENDENT_INTEGER = "2147483648"
 """With a minus sign this literal is an integer, but the negated parameter would be a bigint."""
 _LITERAL_PATTERN = re.compile(
@@ -86,10 +85,11 @@ class LiteralLifter:
         self._dialect = dialect = catalog.dialect
         conditions = (index.where_sql or "" for table in catalog.tables.values() for index in table.indexes)
         # The query planner uses a partial index only for a statement that repeats its literals.
-        self._kept_tokens = frozenset(token for sql in conditions for token in split_tokens(sql, dialect))
+        self._kept_tokens = frozenset(token for sql in conditions for token in dialect.split_tokens(sql))
         types = (column.declared_type for table in catalog.tables.values() for column in table.columns)
         # In a column of type `interval day`, the literal '1' is a day, and the parameter is a second.
-        self._lifts_strings = dialect == "sqlite" or not any(name.startswith("interval ") for name in types)
+        prefixes = tuple(f"{name} " for name in dialect.literal_scaling_types)
+        self._lifts_strings = not any(name.startswith(prefixes) for name in types)
         self._get_lifted_indexes = lru_cache(_SHAPE_CACHE_SIZE)(self._analyze_shape)
 
     def lift_literals(self, sql: str) -> tuple[str, dict[str, Any]]:
@@ -105,7 +105,7 @@ class LiteralLifter:
 
     def _analyze_shape(self, *pieces: str) -> list[int] | None:
         """Return the indexes of the pieces to lift, or None unless the tokenizer finds the same literals."""
-        tokens = split_tokens("".join(pieces), self._dialect)
+        tokens = self._dialect.split_tokens("".join(pieces))
         token_spans = list(pairwise(accumulate(map(len, tokens), initial=0)))
         spans = enumerate(pairwise(accumulate(map(len, pieces), initial=0)))
         literals = {span: index for index, span in spans if index % 2}
@@ -120,12 +120,12 @@ class LiteralLifter:
 
 
 def lift_literals(
-    sql: str, dialect: str, kept_tokens: Container[str] = (), lifts_strings: bool = True
+    sql: str, dialect: Dialect, kept_tokens: Container[str] = (), lifts_strings: bool = True
 ) -> tuple[str, dict[str, Any]]:
     """Like `LiteralLifter.lift_literals`, without a cache."""
     if LITERAL_PREFIX in sql:
         return sql, {}
-    tokens = split_tokens(sql, dialect)
+    tokens = dialect.split_tokens(sql)
     text, values = _replace_literals(
         tokens, _find_operands(tokens, dialect, lifts_strings), dialect, kept_tokens
     )
@@ -133,7 +133,7 @@ def lift_literals(
 
 
 def _replace_literals(
-    pieces: list[str], indexes: list[int], dialect: str, kept_tokens: Container[str]
+    pieces: list[str], indexes: list[int], dialect: Dialect, kept_tokens: Container[str]
 ) -> tuple[str, dict[str, Any]]:
     values: dict[str, Any] = {}
     for index in indexes:
@@ -145,14 +145,13 @@ def _replace_literals(
     return "".join(pieces), values
 
 
-def _find_operands(tokens: list[str], dialect: str, lifts_strings: bool) -> list[int]:
+def _find_operands(tokens: list[str], dialect: Dialect, lifts_strings: bool) -> list[int]:
     """Return the indexes of the tokens that start an operand which may be a parameter."""
     token_indexes = [index for index, token in enumerate(tokens) if token != " " and not is_blank(token)]
     words = [tokens[index].upper() for index in token_indexes]
     lifts_outputs = words[:1] == ["INSERT"] and _OUTPUT_REFERENCES.isdisjoint(words)
-    lifts_strings &= (
-        dialect == "sqlite" or "INTERVAL" not in words or _INTERVAL_CASTS.isdisjoint(pairwise(words))
-    )
+    for name in map(str.upper, dialect.literal_scaling_types):
+        lifts_strings &= name not in words or {("::", name), ("AS", name)}.isdisjoint(pairwise(words))
     indexes = []
     context, opener = _Context.SYNTAX, ""
     enclosing: list[tuple[_Context, str]] = []
@@ -179,17 +178,17 @@ def _find_operands(tokens: list[str], dialect: str, lifts_strings: bool) -> list
                 context = _Context.CONDITION  # A type follows, and its modifiers look like arguments.
             elif previous in _OPERAND_PREFIXES:
                 is_item = previous in ("(", ",") and following in (",", ")")
-                has_type = dialect == "sqlite" or not is_item or opener in _TYPED_LISTS
+                has_type = not is_item or opener in _TYPED_LISTS or not dialect.infers_parameter_types
                 if word[0] != "'" or (lifts_strings and has_type and following in _STRING_SUFFIXES):
                     indexes.append(index)
     return indexes
 
 
-def _get_nested_context(context: _Context, previous: str, dialect: str) -> _Context:
+def _get_nested_context(context: _Context, previous: str, dialect: Dialect) -> _Context:
     if context is _Context.VALUE:
         has_operands = previous in _TYPED_LISTS or previous.lower() in (
             "cast",
-            *DETERMINISTIC_FUNCTIONS[dialect],
+            *dialect.deterministic_functions,
         )
     else:
         has_operands = context is _Context.SYNTAX
@@ -197,7 +196,7 @@ def _get_nested_context(context: _Context, previous: str, dialect: str) -> _Cont
     return context if has_operands or is_group else _Context.VERBATIM
 
 
-def _parse_literal(token: str, dialect: str) -> Any:
+def _parse_literal(token: str, dialect: Dialect) -> Any:
     """Return the value of `token`, or None unless the database is certain to read the same value."""
     match = _LITERAL_PATTERN.fullmatch(token)
     if match is None:
@@ -207,7 +206,7 @@ def _parse_literal(token: str, dialect: str) -> Any:
     if match.lastgroup == "text":
         return match["text"].replace("''", "'")
     if match.lastgroup == "blob":
-        return bytes.fromhex(match["blob"]) if dialect == "sqlite" else None
-    if dialect == "postgres":
+        return bytes.fromhex(match["blob"]) if dialect.has_blob_literals else None
+    if dialect.has_decimal_type:
         return Decimal(token)
     return float(token) if len(token) <= 16 else None

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from dejima.sql.syntax import Syntax
 from dejima.sql.tokens import Tokens
 
 _STRENGTHS = (("update",), ("share",), ("no", "key", "update"), ("key", "share"))
@@ -33,15 +34,15 @@ def list_locking_clauses(tokens: Tokens) -> list[LockingClause]:
     return clauses
 
 
-def remove_locking_clauses(sql: str, dialect: str) -> str:
+def remove_locking_clauses(sql: str, syntax: Syntax) -> str:
     """Return `sql` without the locking clauses that only the peer's own locks implement.
 
-    These are all clauses in SQLite. PostgreSQL would skip other rows than those that the peer has locked.
+    With SKIP LOCKED, the database would skip other rows than those that the peer has locked.
     """
     if "for" not in sql.lower():
         return sql
-    tokens = Tokens(sql, dialect)
+    tokens = Tokens(sql, syntax)
     for start, stop, skips_locked in reversed(list_locking_clauses(tokens)):
-        if skips_locked or dialect == "sqlite":
+        if skips_locked or not syntax.has_locking_clauses:
             sql = sql[: tokens.items[start].start] + sql[tokens.items[stop - 1].end :]
     return sql

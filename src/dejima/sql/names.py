@@ -4,14 +4,9 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import ROWID_NAMES
 from dejima.sql.parsing import parse_view
 from dejima.sql.tree import WRITE_TYPES, FromItem, exp, is_nested_join, list_from_items
-
-ROWID_NAMES = ("rowid", "_rowid_", "oid")
-
-_DEFAULT_SCHEMAS = {"sqlite": ("main", "temp"), "postgres": ("public",)}
-_SYSTEM_COLUMNS = {"sqlite": ROWID_NAMES, "postgres": ("cmax", "cmin", "ctid", "tableoid", "xmax", "xmin")}
-_PLANNER_HINTS = ("likelihood", "likely", "unlikely")
 
 ColumnNames = list[str | None]
 """None is a name that the database chooses. An empty name is the text of an expression, as in SQLite."""
@@ -39,7 +34,7 @@ def get_table_name(table: exp.Table, catalog: Catalog) -> str:
     """Return the catalog name of `table`, which includes its schema unless that is the default one."""
     if not table.db:
         return catalog.qualified_names.get(table.name, table.name)
-    return table.name if table.db in _DEFAULT_SCHEMAS[catalog.dialect] else f"{table.db}.{table.name}"
+    return table.name if table.db in catalog.dialect.scoping.default_schemas else f"{table.db}.{table.name}"
 
 
 class _UncertainNameError(Exception):
@@ -51,7 +46,7 @@ class NameResolver:
 
     def __init__(self, catalog: Catalog) -> None:
         self._catalog = catalog
-        self._dialect = catalog.dialect
+        self._dialect, self._scoping = catalog.dialect, catalog.dialect.scoping
         self._columns: dict[int, tuple[exp.Expr, ColumnNames | None]] = {}
         self._items: dict[int, tuple[exp.Expr, list[FromItem]]] = {}
         self._conditions: dict[int, tuple[exp.Expr, exp.Expr]] = {}
@@ -66,7 +61,7 @@ class NameResolver:
         return definition or get_table_name(table, self._catalog)
 
     def resolve_column(self, column: exp.Column) -> Reference | None:
-        if column.db not in ("", *_DEFAULT_SCHEMAS[self._dialect]) or column.is_star:
+        if column.db not in ("", *self._scoping.default_schemas) or column.is_star:
             return None
         path: list[exp.Expr] = [column]
         try:
@@ -108,7 +103,7 @@ class NameResolver:
                 elif not isinstance(inner := item.unalias().unnest(), exp.Query) and inner.is_star:
                     return None
                 else:
-                    outputs.append(Output(self._get_output_name(item), item.unalias()))
+                    outputs.append(Output(item.alias or self._dialect.get_output_name(item), item.unalias()))
         except _UncertainNameError:
             return None
         return outputs
@@ -141,18 +136,6 @@ class NameResolver:
                 return [f"column{index + 1}" for index in range(len(source.expressions[0].expressions))]
         return None
 
-    def _get_output_name(self, item: exp.Expr) -> str | None:
-        if item.alias:
-            return item.alias
-        if self._dialect == "postgres":
-            return item.name if isinstance(item, exp.Column) else None
-        if isinstance(item, exp.Column):
-            return None if item.name in ROWID_NAMES else item.name
-        if isinstance(item, exp.Anonymous):
-            return None if item.name.lower() in _PLANNER_HINTS else ""
-        is_computed = isinstance(item, exp.Binary | exp.Case | exp.Literal | exp.Placeholder | exp.Subquery)
-        return "" if is_computed and not isinstance(item, exp.Collate | exp.Dot) else None
-
     def _find_whole_condition(self, node: exp.Expr) -> exp.Expr:
         """Return the root of the chain of AND and OR that `node` is a link of, or else `node`."""
         links = []
@@ -172,7 +155,9 @@ class NameResolver:
             if isinstance(statement, exp.With):
                 enclosing_definition = node
             elif clause := statement.args.get("with_"):
-                sees_all = node is not clause or clause.args.get("recursive") or self._dialect == "sqlite"
+                sees_all = (
+                    node is not clause or clause.args.get("recursive") or self._scoping.has_forward_ctes
+                )
                 for definition in clause.expressions:
                     if definition is enclosing_definition and not sees_all:
                         break
@@ -191,8 +176,8 @@ class NameResolver:
     ) -> Reference | None:
         """Search the names that `statement` defines for `column`. `path` leads from it up to a child."""
         clause = path[-1].arg_key
-        if isinstance(statement, exp.CTE) and self._dialect == "sqlite":
-            raise _UncertainNameError  # SQLite continues the search wherever the definition is used.
+        if isinstance(statement, exp.CTE) and self._scoping.has_inlined_ctes:
+            raise _UncertainNameError
         if isinstance(statement, exp.SetOperation | exp.Subquery | exp.Values) and clause == "order":
             raise _UncertainNameError
         is_merge_action = isinstance(statement.parent, exp.When)
@@ -210,7 +195,7 @@ class NameResolver:
         indexes = self._list_visible_indexes(items, path)
         if indexes is None:
             return None
-        if self._dialect == "sqlite":
+        if self._scoping.has_aliases_in_conditions:
             sees_alias = clause != "expressions"
         else:
             sees_alias = clause == "group" and len(path) == 2
@@ -229,7 +214,7 @@ class NameResolver:
                 if isinstance(item.source, exp.Subquery | exp.Values) and not is_nested_join(item):
                     return None
                 raise _UncertainNameError
-            if id(item.join) in ancestors and self._dialect == "postgres":
+            if id(item.join) in ancestors and self._scoping.has_scoped_join_conditions:
                 return range(item.left_start, index + 1)
         return range(len(items))
 
@@ -269,19 +254,20 @@ class NameResolver:
             return matches[0]
         if matches or not is_complete:
             raise _UncertainNameError
-        if candidates and name in _SYSTEM_COLUMNS[self._dialect]:
+        if candidates and name in self._scoping.system_columns:
             if name in ROWID_NAMES and len(candidates) == 1 and self._has_rowid(candidates[0]):
                 return Reference(candidates[0], name)
             raise _UncertainNameError
-        if candidates and qualifier and self._dialect == "postgres":
-            raise _UncertainNameError  # `t.f` also calls the function `f(t)`.
+        if candidates and qualifier and self._scoping.has_attribute_calls:
+            raise _UncertainNameError
         return None
 
     def _search_source(self, item: FromItem, name: str) -> Reference | None:
         names = self._get_item_columns(item)
         index = names.index(name) if name in names else None
-        # SQLite takes the first column of a name, and renames the others. PostgreSQL refuses a repeated one.
-        other_names = names if index is None else names[:index] if self._dialect == "sqlite" else []
+        other_names = (
+            names if index is None else names[:index] if self._scoping.renames_repeated_columns else []
+        )
         has_generated_name = "" in other_names or len(set(other_names)) < len(other_names)
         if None in other_names or (has_generated_name and not name.isidentifier()):
             raise _UncertainNameError
@@ -310,7 +296,6 @@ class NameResolver:
         return [name for name in dict.fromkeys(left_names) if name and name in right_names]
 
     def _expand_star(self, items: list[FromItem], qualifier: str) -> list[Output]:
-        """PostgreSQL lists the merged columns of a join first, and SQLite leaves them in the left operand."""
         outputs: list[Output] = []
         left_start = 0
         for index, item in enumerate(items):
@@ -320,11 +305,11 @@ class NameResolver:
             left_start = left_start if item.join else len(outputs)
             if item.join and merged_names:
                 is_order_known = item.join.method != "NATURAL" or index == item.left_start + 1
-                if item.join.side in ("RIGHT", "FULL") or not (is_order_known or self._dialect == "sqlite"):
+                if item.join.side in ("RIGHT", "FULL"):
                     raise _UncertainNameError
-                if self._dialect == "postgres":
+                if self._scoping.lists_merged_columns_first:
                     ranks: dict[str | None, int] = {name: rank for rank, name in enumerate(merged_names)}
-                    if not ranks.keys() <= {output.name for output in outputs[left_start:]}:
+                    if not (is_order_known and ranks.keys() <= {each.name for each in outputs[left_start:]}):
                         raise _UncertainNameError
                     outputs[left_start:] = sorted(
                         outputs[left_start:], key=lambda output: ranks.get(output.name, len(ranks))

@@ -9,30 +9,30 @@ from sqlglot.errors import ParseError, SqlglotError
 from dejima.sql.errors import StatementError
 from dejima.sql.expressions.source_text import get_recording_parser_class
 from dejima.sql.grammar import get_parser_class
-from dejima.sql.tokens import fold_name, is_blank, is_parameter, split_tokens
+from dejima.sql.syntax import Syntax
+from dejima.sql.tokens import fold_name, is_blank, is_parameter
 from dejima.sql.tree import QUERY_TYPES, WRITE_TYPES
 
 MAX_TOKEN_COUNT = 100_000
 MAX_NESTING_DEPTH = 32
 
 _FIRST_TOKENS = {"SELECT", "VALUES", "TABLE", "WITH", "INSERT", "REPLACE", "UPDATE", "DELETE", "MERGE", "("}
-_MAX_POSTGRES_NAME_BYTES = 63
 
 
-def parse_sql(sql: str, dialect: str, *, keeps_text: bool = False) -> exp.Expr:
+def parse_sql(sql: str, syntax: Syntax, *, keeps_text: bool = False) -> exp.Expr:
     """Return the tree of one statement or expression, or raise `StatementError`.
 
     Identifiers have their catalog names. A placeholder is named as in `sql`, and a positional one `?N`.
     `keeps_text` is for a tree whose parts `render_sql` will render.
     """
-    tokens = [" " if token.startswith(("--", "/*")) else token for token in split_tokens(sql, dialect)]
+    tokens = [" " if token.startswith(("--", "/*")) else token for token in syntax.split_tokens(sql)]
     words = (token.upper() for token in tokens if not is_blank(token))
     if next(words, "") == "REPLACE" and next(words, "") == "INTO":
         tokens.insert(0, "INSERT OR ")
     text = "".join(tokens)
-    parameters = _mask_parameters(tokens, dialect)
-    parser_class = get_recording_parser_class(dialect) if keeps_text else get_parser_class(dialect)
-    grammar = Dialect.get_or_raise(dialect)
+    parameters = _mask_parameters(tokens, syntax)
+    parser_class = get_recording_parser_class(syntax) if keeps_text else get_parser_class(syntax)
+    grammar = Dialect.get_or_raise(syntax.grammar_name)
     try:
         parser_tokens = grammar.tokenize("".join(tokens))
         for token in parser_tokens:
@@ -55,17 +55,18 @@ def parse_sql(sql: str, dialect: str, *, keeps_text: bool = False) -> exp.Expr:
     if len(trees) > 1:
         raise StatementError("multiple_statements", "sql contains several statements: expected one")
     for identifier in trees[0].find_all(exp.Identifier):
-        name = fold_name(identifier.this) if dialect == "sqlite" or not identifier.quoted else identifier.this
-        if dialect == "postgres":
-            name = name.encode(errors="replace")[:_MAX_POSTGRES_NAME_BYTES].decode(errors="ignore")
+        is_folded = syntax.folds_quoted_names or not identifier.quoted
+        name = fold_name(identifier.this) if is_folded else identifier.this
+        if syntax.max_name_bytes:
+            name = name.encode(errors="replace")[: syntax.max_name_bytes].decode(errors="ignore")
         identifier.set("this", name)
     return trees[0]
 
 
-def parse_statement(sql: str, dialect: str) -> exp.Expr:
+def parse_statement(sql: str, syntax: Syntax) -> exp.Expr:
     """Return the tree of one query or write within the size limits, or raise `StatementError`."""
-    _check_tokens([token for token in split_tokens(sql, dialect) if not is_blank(token)], dialect)
-    tree = parse_sql(sql, dialect)
+    _check_tokens([token for token in syntax.split_tokens(sql) if not is_blank(token)], syntax)
+    tree = parse_sql(sql, syntax)
     if not isinstance(tree, WRITE_TYPES + QUERY_TYPES):
         raise StatementError("unsupported_statement", "the statement is neither a query nor a write")
     if tree.find(exp.Into):
@@ -77,7 +78,7 @@ parse_view = lru_cache(1024)(parse_statement)
 """Like `parse_statement`, with a cache. The tree must not be modified."""
 
 
-def _check_tokens(tokens: list[str], dialect: str) -> None:
+def _check_tokens(tokens: list[str], syntax: Syntax) -> None:
     while tokens and tokens[-1] == ";":
         tokens.pop()
     if not tokens:
@@ -93,7 +94,10 @@ def _check_tokens(tokens: list[str], dialect: str) -> None:
         raise StatementError(
             "statement_too_large", f"token_count={len(tokens)} exceeds max_token_count={MAX_TOKEN_COUNT}"
         )
-    if any(token[0] in "@$" and token[1:] and dialect == "sqlite" for token in tokens):
+    if any(
+        token[1:] and token[0] != syntax.parameter_marker
+        for token in filter(syntax.is_native_parameter, tokens)
+    ):
         raise StatementError("syntax_error", "parameters must be written as :name")
     depth = max(accumulate((token == "(") - (token == ")") for token in tokens))
     if depth > MAX_NESTING_DEPTH:
@@ -102,11 +106,11 @@ def _check_tokens(tokens: list[str], dialect: str) -> None:
         )
 
 
-def _mask_parameters(tokens: list[str], dialect: str) -> dict[int, tuple[str, int]]:
+def _mask_parameters(tokens: list[str], syntax: Syntax) -> dict[int, tuple[str, int]]:
     """Hide each parameter's name from sqlglot. Return its `:name` or `?N` and last offset by first offset."""
     parameters = {}
     highest_number = offset = 0
-    marker = "?" if dialect == "sqlite" else "$"
+    marker = syntax.parameter_marker
     for index, token in enumerate(tokens):
         name = token if is_parameter(token) else ""
         if token[0] == marker and (token[1:].isdecimal() or token == "?"):

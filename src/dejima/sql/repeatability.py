@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Set
 
-from dejima.sql.functions import DETERMINISTIC_FUNCTIONS, split_names
+from dejima.sql.functions import split_names
 from dejima.sql.tokens import Tokens
 
 _ORDER_DEPENDENT_AGGREGATES = split_names("avg sum total")
@@ -36,7 +36,7 @@ def is_repeatable(tokens: Tokens, immutable_functions: Set[str] = frozenset()) -
     keyword, end = tokens[0], len(tokens.items) - 1
     indexes: Iterable[int] = range(end)
     if keyword == "do" and end == 2 and tokens[1].startswith("$"):  # Such as a conditional type change.
-        tokens = Tokens(tokens.get_text(1, 2).split("$", 2)[2].rsplit("$", 2)[0], tokens.dialect)
+        tokens = Tokens(tokens.get_text(1, 2).split("$", 2)[2].rsplit("$", 2)[0], tokens.syntax)
         indexes = range(len(tokens.items) - 1)
         if not (_WRITE_KEYWORDS | _NUMBERING_WORDS).isdisjoint(map(tokens.get_name, indexes)):
             return False
@@ -92,18 +92,18 @@ def _is_call(tokens: Tokens, index: int) -> bool:
 
 
 def _is_constant(tokens: Tokens, index: int, immutable_functions: Set[str]) -> bool:
-    word, is_sqlite = tokens[index], tokens.dialect == "sqlite"
+    word, syntax = tokens[index], tokens.syntax
     if word in _VARYING_WORDS or (word, tokens[index + 1]) in _VARYING_PAIRS:
         return False
-    if word == "'utc'" and is_sqlite:  # It converts from the machine's time zone.
+    if word in syntax.varying_literals:
         return False
     if _is_call(tokens, index) and not (
-        (word in DETERMINISTIC_FUNCTIONS[tokens.dialect] and word not in _ORDER_DEPENDENT_AGGREGATES)
+        (word in syntax.deterministic_functions and word not in _ORDER_DEPENDENT_AGGREGATES)
         or word in _OTHER_WORDS_BEFORE_PARENTHESIS
         or (word, tokens[index + 2]) == ("current_setting", "'timezone'")  # A replay has the same.
         or tokens[index - 1] in _WORDS_BEFORE_OTHER_NAMES
         or tokens.get_name(index) in immutable_functions
     ):
         return False
-    # A scalar subquery of SQLite takes the first of several rows.
-    return not (is_sqlite and word == "select" and index > 0 and tokens[index - 2] not in ("exists", "in"))
+    is_scalar_subquery = word == "select" and index > 0 and tokens[index - 2] not in ("exists", "in")
+    return not (is_scalar_subquery and syntax.has_first_row_subqueries)

@@ -10,7 +10,7 @@ from dejima.sql.errors import StatementError
 from dejima.sql.literals import LiteralLifter
 from dejima.sql.names import NameResolver, get_table_name
 from dejima.sql.parsing import parse_statement
-from dejima.sql.tokens import is_parameter, split_tokens
+from dejima.sql.tokens import is_parameter
 from dejima.sql.tree import exp, get_target, list_writes
 
 MAX_SQL_LENGTH = 1 << 20
@@ -118,7 +118,7 @@ class StatementCache:
                 message = f"a WITH clause cannot write the shared table {name}: write its base tables"
                 raise StatementError("unsupported_statement", message)
         target = targets[-1] if targets else None
-        names = (token[1:] for token in split_tokens(sql, self._dialect) if is_parameter(token))
+        names = (token[1:] for token in self._dialect.split_tokens(sql) if is_parameter(token))
         return Template(
             sql=sql,
             expression=tree,

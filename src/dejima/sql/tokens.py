@@ -1,60 +1,22 @@
 """The lexer. It is lossless, takes linear time and is fast enough to run on every write."""
 
-import re
 from collections.abc import Callable
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from typing import NamedTuple
 
-_LETTER = r"[^\x00-@\[-^`{-\x7f]"  # A-Z, a-z, underscore and everything past ASCII.
-_LETTER_OR_DIGIT = r"[^\x00-/:-@\[-^`{-\x7f]"
-_ESCAPED_TEXT = r"(?:[^'\\]++|\\.?|'')*+"
-_CONTINUATION = r"'[ \t\f]*+(?:--[^\r\n]*+)?+[\r\n](?:[ \t\r\n\f\v]++|--[^\r\n]*+)*+'"
-"""PostgreSQL joins strings that a line break separates, and the first one's prefix applies to all."""
-_COMMON_TOKENS = rf"""
+from dejima.sql.syntax import Syntax
+
+LETTER = r"[^\x00-@\[-^`{-\x7f]"  # A-Z, a-z, underscore and everything past ASCII.
+LETTER_OR_DIGIT = r"[^\x00-/:-@\[-^`{-\x7f]"
+COMMON_TOKENS = rf"""
     | [ \t\r\n\f\v]+
     | '[^']*+(?:''[^']*+)*+'? | "[^"]*+(?:""[^"]*+)*+"?
-    | :: | :?{_LETTER}(?:{_LETTER_OR_DIGIT}++|\$)*+
-    | (?:[0-9][0-9_]*\.?|\.[0-9])(?:[eE][+-]|{_LETTER_OR_DIGIT})*+
+    | :: | :?{LETTER}(?:{LETTER_OR_DIGIT}++|\$)*+
+    | (?:[0-9][0-9_]*\.?|\.[0-9])(?:[eE][+-]|{LETTER_OR_DIGIT})*+
     | .
 """
-_SQLITE_PATTERN = re.compile(
-    rf"""--[^\n]* | /\*.*?(?:\*/|\Z) | [xX]'[^']*'? | (?:`[^`]*`?)+ | \[[^\]]*\]?
-    | \?[0-9]* | :[0-9]{_LETTER_OR_DIGIT}* | [@$](?:{_LETTER_OR_DIGIT}|\$)+ {_COMMON_TOKENS}""",
-    re.VERBOSE | re.DOTALL,
-)
-_POSTGRES_PATTERN = re.compile(
-    rf"""--[^\r\n]* | /\* | [eE]'{_ESCAPED_TEXT}(?:{_CONTINUATION}{_ESCAPED_TEXT})*+'? | [bBxX]'[^']*'?
-    | (\$(?:{_LETTER}{_LETTER_OR_DIGIT}*)?\$).*?(?:\1|\Z) | \$[0-9]+
-    | (?<=\w):(?!:) {_COMMON_TOKENS}""",
-    re.VERBOSE | re.DOTALL,
-)
-_COMMENT_DELIMITER_PATTERN = re.compile(r"/\*|\*/")
 _BLANK_PREFIXES = (" ", "\t", "\r", "\n", "\f", "\v", "--", "/*")
 _ASCII_LOWER_CASE = str.maketrans("ABCDEFGHIJKLMNOPQRSTUVWXYZ", "abcdefghijklmnopqrstuvwxyz")
-
-
-def split_tokens(sql: str, dialect: str) -> list[str]:
-    """Return tokens whose concatenation is `sql`. An unterminated quote or comment extends to the end."""
-    if dialect == "sqlite":
-        return _SQLITE_PATTERN.findall(sql)
-    if "/*" not in sql:
-        return [match[0] for match in _POSTGRES_PATTERN.finditer(sql)]
-    tokens, start = [], 0
-    while match := _POSTGRES_PATTERN.match(sql, start):
-        end = _find_comment_end(sql, start) if match[0] == "/*" else match.end()
-        tokens.append(sql[start:end])
-        start = end
-    return tokens
-
-
-def _find_comment_end(sql: str, start: int) -> int:
-    """Return the offset after the PostgreSQL block comment at `start`, which may contain others."""
-    depth = 0
-    for delimiter in _COMMENT_DELIMITER_PATTERN.finditer(sql, start):
-        depth += 1 if delimiter[0] == "/*" else -1
-        if depth == 0:
-            return delimiter.end()
-    return len(sql)
 
 
 def is_blank(token: str) -> bool:
@@ -68,26 +30,26 @@ def is_parameter(token: str) -> bool:
 
 
 def fold_name(name: str) -> str:
-    """Return `name` with its ASCII letters in lower case. Neither database folds other letters."""
+    """Return `name` with its ASCII letters in lower case. No database folds other letters."""
     return name.lower() if name.isascii() else name.translate(_ASCII_LOWER_CASE)
 
 
-def normalize_name(token: str, dialect: str) -> str:
+def normalize_name(token: str, syntax: Syntax) -> str:
     """Return the catalog name that an identifier stands for. Any other token is only folded."""
-    if token[0] != '"' and not (dialect == "sqlite" and token[0] in "`["):
+    if token[0] not in syntax.name_quotes:
         return fold_name(token)
     name = token[1:-1].replace(token[-1] * 2, token[-1])
-    return fold_name(name) if dialect == "sqlite" else name
+    return fold_name(name) if syntax.folds_quoted_names else name
 
 
-def split_words(sql: str, dialect: str = "postgres") -> list[str]:
+def split_words(sql: str, syntax: Syntax) -> list[str]:
     """Return the normalized tokens of `sql`, without blanks."""
-    return [normalize_name(token, dialect) for token in split_tokens(sql, dialect) if not is_blank(token)]
+    return [normalize_name(token, syntax) for token in syntax.split_tokens(sql) if not is_blank(token)]
 
 
-def replace_parameters(sql: str, dialect: str, get_replacement: Callable[[str], str]) -> str:
+def replace_parameters(sql: str, syntax: Syntax, get_replacement: Callable[[str], str]) -> str:
     """Replace each `:name` outside quotes and comments with `get_replacement(name)`."""
-    tokens = split_tokens(sql, dialect)
+    tokens = syntax.split_tokens(sql)
     return "".join(get_replacement(token[1:]) if is_parameter(token) else token for token in tokens)
 
 
@@ -101,10 +63,10 @@ class Token(NamedTuple):
 class Tokens:
     """The tokens of `sql` without blanks and followed by a semicolon, for edits that keep all other text."""
 
-    def __init__(self, sql: str, dialect: str = "sqlite") -> None:
+    def __init__(self, sql: str, syntax: Syntax) -> None:
         self.sql = sql
-        self.dialect = dialect
-        texts = split_tokens(sql, dialect)
+        self.syntax = syntax
+        texts = syntax.split_tokens(sql)
         self.items = [
             Token(fold_name(text), end - len(text), end)
             for text, end in zip(texts, accumulate(map(len, texts)), strict=True)
@@ -120,7 +82,7 @@ class Tokens:
         text = self[index]
         if text[0] == "'":
             return text[1:-1].replace("''", "'")
-        return normalize_name(self.get_text(index, index + 1) or text, self.dialect)
+        return normalize_name(self.get_text(index, index + 1) or text, self.syntax)
 
     def get_text(self, start: int, stop: int) -> str:
         """Return the SQL of the tokens from index `start` up to, but excluding, `stop`."""
@@ -144,12 +106,12 @@ class Tokens:
         return items
 
 
-def split_statements(script: str, dialect: str) -> list[str]:
+def split_statements(script: str, syntax: Syntax) -> list[str]:
     """Return the non-empty statements of `script`, without the blanks and the semicolons around them.
 
-    The body of a SQLite trigger and a PostgreSQL BEGIN ATOMIC block belong to their statement.
+    The body of a trigger or a function belongs to its CREATE statement.
     """
-    tokens = Tokens(script, dialect)
+    tokens = Tokens(script, syntax)
     statements = []
     start = 0
     while start < len(tokens.items):
@@ -167,11 +129,7 @@ def _find_statement_end(tokens: Tokens, start: int) -> int:
         end = tokens.find_token(end + 1)
     if tokens[start] != "create":
         return end
-    words = [token.text for token in tokens.items[start:end]]
-    if tokens.dialect == "sqlite":
-        has_body = "trigger" in words[1:3] and "begin" in words
-    else:
-        has_body = ("begin", "atomic") in pairwise(words) and words[-2:] != ["atomic", "end"]
+    has_body = tokens.syntax.has_open_body([token.text for token in tokens.items[start:end]])
     while has_body and end < last_index and (tokens[end - 2], tokens[end - 1]) != (";", "end"):
         end = tokens.find_token(end + 1)
     return end

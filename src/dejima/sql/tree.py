@@ -5,9 +5,12 @@ from typing import NamedTuple
 from sqlglot import exp as exp
 
 from dejima.sql.errors import StatementError
+from dejima.sql.functions import AGGREGATES, split_names
+from dejima.sql.syntax import Syntax
 
 WRITE_TYPES = (exp.Insert, exp.Update, exp.Delete, exp.Merge)
 QUERY_TYPES = (exp.Select, exp.SetOperation, exp.Subquery, exp.Values)
+_VOLATILE_FUNCTIONS = split_names("clock_timestamp gen_random_uuid now random")
 
 
 class FromItem(NamedTuple):
@@ -38,7 +41,7 @@ def list_children(node: exp.Expr, *excluded_keys: str) -> list[exp.Expr]:
     return [child for child in node.iter_expressions() if child.arg_key not in excluded_keys]
 
 
-def list_from_items(statement: exp.Expr, dialect: str) -> list[FromItem]:
+def list_from_items(statement: exp.Expr, syntax: Syntax) -> list[FromItem]:
     """Return the target of a write, if any, then the sources of a SELECT or a write from left to right."""
     items = [FromItem(get_target(statement), None, 0)] if isinstance(statement, WRITE_TYPES) else []
 
@@ -52,7 +55,7 @@ def list_from_items(statement: exp.Expr, dialect: str) -> list[FromItem]:
     def add_joins(owner: exp.Expr) -> None:
         for join in owner.args.get("joins") or ():
             is_comma = not (list_children(join, "this") or join.kind or join.side or join.method)
-            if is_comma and dialect == "postgres":  # In SQLite, a comma binds as tightly as JOIN.
+            if is_comma and syntax.is_comma_join_loose:
                 add_source(join.this)
             else:
                 items.append(FromItem(join.this, join, items[-1].left_start if items else 0))
@@ -75,3 +78,13 @@ def is_parenthesized_join(source: exp.Expr) -> bool:
 def is_nested_join(item: FromItem) -> bool:
     """Return whether `item` is itself a join, whose sources `list_from_items` does not list."""
     return is_parenthesized_join(item.source) or bool(item.join and item.source.args.get("joins"))
+
+
+def may_be_aggregate(node: exp.Expr, syntax: Syntax) -> bool:
+    """Return whether `node` is a call of a function that is not known to be scalar."""
+    if not isinstance(node, exp.Anonymous):
+        return isinstance(node, exp.AggFunc)
+    name = node.name.lower()
+    if name in AGGREGATES:
+        return len(node.expressions) <= 1
+    return name not in syntax.deterministic_functions and name not in _VOLATILE_FUNCTIONS

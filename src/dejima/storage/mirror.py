@@ -9,9 +9,9 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import closing
 from pathlib import Path
 
-import apsw
 from msgspec import json
 
+from dejima.backends.sqlite.schema import read_definitions
 from dejima.backends.sqlite.snapshots import copy_database, open_snapshot
 from dejima.engine.commits.timelines import TimelineHistory
 from dejima.errors import StorageError
@@ -180,21 +180,3 @@ def compute_schema_digest(database_path: Path) -> str | None:
     """Return a digest of a SQLite file's schema, or None if the file is missing, empty or no database."""
     definitions = read_definitions(database_path)
     return hashlib.sha256(repr(definitions).encode()).hexdigest() if definitions else None
-
-
-def read_definitions(database_path: Path) -> list[tuple[str, str]]:
-    """Return the name and SQL of each object in a SQLite file. A missing or damaged file has none.
-
-    If no other connection is open, this also merges a write-ahead log into the file.
-    """
-    if not database_path.exists():
-        return []
-    query = "SELECT name, sql FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*' ORDER BY type, name"
-    try:
-        with closing(apsw.Connection(str(database_path), apsw.SQLITE_OPEN_READWRITE)) as connection:
-            connection.set_busy_timeout(10_000)
-            return list(connection.execute(query))
-    except (apsw.NotADBError, apsw.CorruptError):
-        return []
-    except apsw.Error as error:
-        raise StorageError(f"cannot read {database_path}: {error}") from error

@@ -5,9 +5,10 @@ from glob import escape
 from itertools import count
 from pathlib import Path
 
+from dejima.backends.sqlite.schema import read_definitions
 from dejima.backends.sqlite.snapshots import overwrite_database
 from dejima.storage.files import create_directory, replace_file, sync_path
-from dejima.storage.mirror import SQLITE_SIDECAR_SUFFIXES, read_definitions
+from dejima.storage.mirror import SQLITE_SIDECAR_SUFFIXES
 
 _SUFFIXES = ("", *SQLITE_SIDECAR_SUFFIXES)
 

@@ -10,12 +10,11 @@ from dejima.backends.sqlite.connection import open_connection
 from dejima.backends.sqlite.direct_changes import list_unmanaged_tables
 from dejima.backends.sqlite.guards import drop_guards, list_guarded_tables
 from dejima.backends.sqlite.indexes import run_migration
-from dejima.backends.sqlite.schema import list_table_names
+from dejima.backends.sqlite.schema import list_table_names, read_definitions
 from dejima.config.model import PeerConfig
 from dejima.errors import DejimaError
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import fold_name
-from dejima.storage.mirror import read_definitions
 
 OUTDATED_SUFFIX = "_dejima_outdated"
 

@@ -9,6 +9,8 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from dejima.backends.connect import find_system
+from dejima.backends.sqlite.system import MEMORY_URL
 from dejima.config.alliance import ALLIANCE_FILE_NAME, load_alliance
 from dejima.config.document import suggest_name
 from dejima.config.model import Alliance, PeerConfig, Share
@@ -101,15 +103,10 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
     """Install the rules of `peer` on a scratch database, and export its initial shared tables."""
     result, unmanaged_warnings = _PeerResult(), list[str]()
     try:
-        if peer.database and peer.database.startswith(("postgresql://", "postgres://")):
-            from dejima.backends.postgresql.catalog.prerequisites import (
-                list_prerequisite_errors,
-                list_unmanaged_table_warnings,
-            )
-
-            if errors := list(map(str, list_prerequisite_errors(peer))):
+        if system := find_system(peer.database or MEMORY_URL):  # The cluster sets up a managed server.
+            errors, unmanaged_warnings = system.check_prerequisites(peer)
+            if errors:
                 return _PeerResult(errors)
-            unmanaged_warnings += list_unmanaged_table_warnings(peer.database)
         database, has_rows = space.open_copy(peer, max_bytes)
         with closing(database):
             if database.get_catalog().unmanaged_tables:
@@ -131,7 +128,7 @@ def _check_peer(space: ScratchSpace, max_bytes: int | None, peer: PeerConfig) ->
                 warnings += list_origin_warnings(space.alliance, view)
                 result.warnings += [(warning, label) for warning in warnings]
             if not has_rows or database.get_applied_position():
-                is_large = not has_rows and database.executor.backend.catalog.dialect == "sqlite"
+                is_large = not has_rows and system is not None and system.is_embedded
                 command = (
                     "dejima check --all-rows" if is_large else "dejima verify" if has_rows else "dejima diff"
                 )

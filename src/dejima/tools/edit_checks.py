@@ -39,8 +39,7 @@ def list_edits(
 
 def check_edits(directory: Path, edits: dict[str, Edit], running_nodes: Container[str]) -> None:
     """Raise `ClusterError` if a replica would refuse its rules. A running one checks a migration itself."""
-    from dejima.engine.migrations.check import check_migration
-    from dejima.engine.rule_check import check_rules
+    from dejima.backends.connect import check_migration, check_rules
 
     for name, (previous, launch) in sorted(edits.items()):
         arguments, cause = (launch.database_url, launch.alliance, launch.peer), ""

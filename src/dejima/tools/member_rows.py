@@ -7,7 +7,7 @@ from pathlib import Path
 
 from msgspec import structs
 
-from dejima.backends.connect import get_sqlite_path
+from dejima.backends.connect import connect_snapshot, get_sqlite_path
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import MANAGED_POSTGRESQL, load_peer
 from dejima.engine.copies.read_snapshots import ReadSnapshot
@@ -70,8 +70,5 @@ def _find_database_url(directory: Path, peer: PeerConfig, data_directory: Path |
 def _open_snapshot(url: str, resources: ExitStack) -> ReadSnapshot | None:
     if (path := get_sqlite_path(url)) and not path.exists():
         return None
-    snapshot = resources.enter_context(closing(ReadSnapshot(url, {})))
-    [(table_count,)] = snapshot.stream_rows(
-        f"SELECT count(*) FROM {'sqlite_schema' if path else 'pg_stat_user_tables'}"
-    )
-    return snapshot if table_count else None
+    snapshot = resources.enter_context(closing(ReadSnapshot(connect_snapshot(url), {})))
+    return snapshot if snapshot.connection.has_tables() else None

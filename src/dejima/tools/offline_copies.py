@@ -5,19 +5,18 @@ from contextlib import ExitStack, closing
 from functools import cache, partial
 from pathlib import Path
 
-from msgspec.structs import replace
-
-from dejima.backends.connect import MEMORY_URL, get_dialect, open_database
-from dejima.backends.sqlite.schema import DEFINITIONS_SQL
+from dejima.backends.connect import select_system
+from dejima.backends.sqlite.system import get_sqlite_path
 from dejima.client import Client, ClientError
-from dejima.config.model import Alliance, Group, PeerConfig, SharedTable
-from dejima.config.peer import MANAGED_POSTGRESQL, SQLITE_PREFIX, load_peer
+from dejima.config.model import Alliance, Group, SharedTable
+from dejima.config.peer import MANAGED_POSTGRESQL, load_peer
 from dejima.engine.copies.comparison import TableReport, compare_scans
 from dejima.engine.copies.read_snapshots import ReadSnapshot
 from dejima.engine.interface import Database
 from dejima.model.changes import Row
 from dejima.model.values import InvalidValueError, RowCanonicalizer
 from dejima.rules.rows import build_getter
+from dejima.sql.dialect import Dialect
 from dejima.sql.text import quote_names
 from dejima.tools.cluster import get_postgresql_directory, stop_unused_postgresql
 from dejima.tools.manifest import ClusterError, Manifest, read_manifest
@@ -43,7 +42,7 @@ def compare_offline_groups(
 
 
 class _RunningPeer:
-    def __init__(self, name: str, alliance: Alliance, client: Client, dialect: str) -> None:
+    def __init__(self, name: str, alliance: Alliance, client: Client, dialect: Dialect) -> None:
         self._dialect = dialect
         self._name = name
         self._alliance = alliance
@@ -51,7 +50,9 @@ class _RunningPeer:
 
     def scan_shared_table(self, group: str, table: str) -> Iterator[Row]:
         definition = self._alliance.groups[group].tables[table]
-        canonicalize_row = RowCanonicalizer(definition.columns, self._dialect).canonicalize_row
+        canonicalize_row = RowCanonicalizer(
+            definition.columns, self._dialect.numeric_text_types
+        ).canonicalize_row
         try:
             for page in self._fetch_pages(f"{group}_{table}", definition):
                 yield from map(canonicalize_row, page)
@@ -91,11 +92,12 @@ def _open_source(
             authority_file=manifest.authority_file,
             timeout_seconds=REQUEST_TIMEOUT_SECONDS,
         )
-        return _RunningPeer(name, alliance, resources.enter_context(client), get_dialect(entry.database_url))
+        dialect = select_system(entry.database_url).load_dialect()
+        return _RunningPeer(name, alliance, resources.enter_context(client), dialect)
 
     peer = load_peer(directory, alliance, name)
     url = list_database_urls(name, entry)[find_latest_replica(name, entry)]
-    if url.startswith(SQLITE_PREFIX) and not Path(url.removeprefix(SQLITE_PREFIX)).exists():
+    if (path := get_sqlite_path(url)) and not path.exists():
         raise ClusterError(
             f"the database of {name}, {url}, does not exist; run `dejima cluster up {directory}`"
         )
@@ -104,22 +106,10 @@ def _open_source(
 
         resources.callback(stop_unused_postgresql, directory)
         url = postgresql.create_database(get_postgresql_directory(entry), name)
-    if url.startswith(SQLITE_PREFIX):
-        return resources.enter_context(closing(_open_sqlite_snapshot(alliance, peer, url)))
-    from dejima.backends.postgresql.schema.installation import is_installed
-
-    if not is_installed(url):
+    system = select_system(url)
+    if not system.is_embedded and system.is_uninstalled(url):
         raise ClusterError(f"the database of {name} lacks the peer's tables: it is uninstalled or lost")
-    return resources.enter_context(closing(open_database(alliance, peer, url, is_standby=True)))
-
-
-def _open_sqlite_snapshot(alliance: Alliance, peer: PeerConfig, url: str) -> ReadSnapshot:
-    """Compile the views on an empty copy, because opening the file itself would install the guards."""
-    with closing(ReadSnapshot(url, {})) as snapshot:
-        schema_sql = "\n;".join(str(sql) for (sql,) in snapshot.stream_rows(DEFINITIONS_SQL))
-    with closing(open_database(alliance, replace(peer, schema_sql=schema_sql), MEMORY_URL)) as database:
-        keys = [(share.group, share.table) for share in peer.shares]
-        return ReadSnapshot(url, {key: database.describe_shared_table(*key) for key in keys})
+    return resources.enter_context(closing(system.open_stopped_database(alliance, peer, url)))
 
 
 def _format_key_filter(table: SharedTable) -> str:

@@ -20,7 +20,7 @@ from dejima.model.transactions import Statement
 from dejima.protocol.membership.copy_receiver import describe_lost_row, describe_refusal
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 from dejima.sql.catalog import Catalog
-from dejima.sql.text import quote_name, quote_table
+from dejima.sql.text import quote_name
 from dejima.tools.differences import CopyStore, Difference, RowEffect
 
 
@@ -130,7 +130,7 @@ def _list_referencing_rows(
         for key in (key for key in child.foreign_keys if key.parent_table == table):
             parameters = {f"value_{index}": row[name] for index, name in enumerate(key.parent_columns)}
             condition = " AND ".join(map("{} = :{}".format, map(quote_name, key.columns), parameters))
-            sql = f"SELECT * FROM {quote_table(child.name, catalog.dialect)} WHERE {condition}"
+            sql = f"SELECT * FROM {catalog.dialect.quote_table(child.name)} WHERE {condition}"
             result = reader.execute_query(Statement(sql, parameters), timeout_seconds=600)
             for values in result.rows:
                 yield _create_effect("keep", child.name, dict(zip(result.columns, values, strict=True)))

@@ -4,21 +4,21 @@ from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import cast
 
 import apsw
 from msgspec import Struct, structs
 
 from dejima.backends.connect import MEMORY_URL, get_sqlite_path, open_database
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.backends.sqlite.connection import open_writer
 from dejima.backends.sqlite.installation import create_schema
 from dejima.backends.sqlite.schema import DEFINITIONS_SQL
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import MANAGED_POSTGRESQL, SQLITE_PREFIX
-from dejima.engine.engine import Engine
+from dejima.engine.adapter import Adapter
 from dejima.errors import ConfigurationError
-from dejima.sql.text import quote_table
-from dejima.sql.tokens import is_blank, split_tokens
+from dejima.sql.tokens import is_blank
 from dejima.tools import postgresql
 
 
@@ -30,7 +30,7 @@ class ScratchSpace(Struct, frozen=True):
 
     def open_copy(
         self, peer: PeerConfig, max_bytes: int | None, *, copies_server_rows: bool = False
-    ) -> tuple[Engine, bool]:
+    ) -> tuple[Adapter, bool]:
         """Return a copy of the database of `peer`, and whether it has the rows.
 
         It lacks those of a SQLite database above `max_bytes` and, unless `copies_server_rows`, of a
@@ -53,14 +53,14 @@ class ScratchSpace(Struct, frozen=True):
             return self._open_url(peer, f"{SQLITE_PREFIX}{file}"), True
         return self.open_empty_copy(peer, ()), False
 
-    def open_empty_copy(self, peer: PeerConfig, tables: Iterable[str]) -> Engine:
+    def open_empty_copy(self, peer: PeerConfig, tables: Iterable[str]) -> Adapter:
         """Return a copy in which at least `tables` are empty. The result of `open_copy` must be closed."""
         if not _uses_postgresql(peer):
             return self._open_url(
                 structs.replace(peer, schema_sql=_read_sqlite_definitions(peer)), MEMORY_URL
             )
         url = postgresql.get_database_url(self.get_server_directory(peer), peer.name)
-        commands = [f"TRUNCATE {quote_table(name, 'postgres')} CASCADE;" for name in tables]
+        commands = [f"TRUNCATE {POSTGRESQL_SYNTAX.quote_table(name)} CASCADE;" for name in tables]
         settings_sql = "SET session_replication_role = replica; SET dejima.is_replay = on;"
         postgresql.run_script(url, settings_sql + "".join(commands))
         return self._open_url(peer, url)
@@ -71,8 +71,8 @@ class ScratchSpace(Struct, frozen=True):
             "postgresql" if peer.database == MANAGED_POSTGRESQL else f"{peer.name}-postgresql"
         )
 
-    def _open_url(self, peer: PeerConfig, url: str) -> Engine:
-        return cast(Engine, open_database(self.alliance, peer, url, durable=False))
+    def _open_url(self, peer: PeerConfig, url: str) -> Adapter:
+        return open_database(self.alliance, peer, url, durable=False)
 
 
 @contextmanager
@@ -135,7 +135,7 @@ def _read_sqlite_definitions(peer: PeerConfig) -> str:
         if source is not None:
             return "\n;".join(sql for (sql,) in source.execute(DEFINITIONS_SQL))
     statements: list[list[str]] = [[]]
-    for token in split_tokens(peer.schema_sql or "", "sqlite"):
+    for token in SQLITE_SYNTAX.split_tokens(peer.schema_sql or ""):
         if statements[-1] or not is_blank(token):
             statements[-1].append(token)
         if token == ";" and apsw.complete("".join(statements[-1])):

@@ -5,6 +5,7 @@ from contextlib import closing
 import psycopg
 import pytest
 
+from dejima.backends.connect import connect_snapshot
 from dejima.backends.postgresql.catalog.queries import CREATE_VIEW_ANCHOR, OWN_SCHEMA
 from dejima.backends.postgresql.schema.affected_views import CatalogState, build_view_test
 from dejima.engine.copies.read_snapshots import ReadSnapshot
@@ -66,9 +67,9 @@ def url(create_postgresql_database):
     ],
 )
 def test_views_that_need_a_scan(url, script, expected):
-    with closing(ReadSnapshot(url, {})) as snapshot:
+    with closing(ReadSnapshot(connect_snapshot(url), {})) as snapshot:
         old = CatalogState(snapshot.stream_rows)
-    with closing(ReadSnapshot(url, {}, script)) as snapshot:
+    with closing(ReadSnapshot(connect_snapshot(url, script), {})) as snapshot:
         is_affected = build_view_test(old, snapshot.stream_rows)
 
     assert [name for name, sql in VIEWS.items() if is_affected(sql)] == expected.split()

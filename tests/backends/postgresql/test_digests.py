@@ -6,6 +6,7 @@ from contextlib import closing
 import psycopg
 import pytest
 
+from dejima.backends.connect import connect_snapshot
 from dejima.backends.postgresql import digests
 from dejima.backends.postgresql.sibling_views import parse_filtered_view
 from dejima.config.model import ColumnType, SharedTable
@@ -88,7 +89,7 @@ def define_scan(shared_type, key=("id",), condition="true"):
 
 
 def summarize(url, scans, *, may_read_rows=True):
-    with closing(ReadSnapshot(url, {})) as snapshot:
+    with closing(ReadSnapshot(connect_snapshot(url), {})) as snapshot:
         snapshot.priority = ScanPriority.HIGH
         if not may_read_rows:
             snapshot.read_rows = None
@@ -97,7 +98,7 @@ def summarize(url, scans, *, may_read_rows=True):
 
 
 def summarize_in_python(url, scans):
-    with closing(ReadSnapshot(url, {})) as snapshot:
+    with closing(ReadSnapshot(connect_snapshot(url), {})) as snapshot:
         return [summarize_rows(snapshot.read_rows(sql, table), table, ranges) for sql, table, ranges in scans]
 
 
@@ -155,7 +156,9 @@ def test_python_decides_on_a_value_that_the_server_cannot_encode(
     store_values(url, type_name, [value])
     keys = [("id",)] if type_name == "json" else [("id",), ("value",)]  # That type has no equality.
     for scan in (define_scan(shared_type, key) for key in keys):
-        with closing(ReadSnapshot(url, {("g", "t"): scan[:2]}, unique_views={("g", "t")})) as snapshot:
+        with closing(
+            ReadSnapshot(connect_snapshot(url), {("g", "t"): scan[:2]}, unique_views={("g", "t")})
+        ) as snapshot:
             [result] = snapshot.summarize_shared_tables([("g", "t")])
 
         assert [result.summary] == summarize_in_python(url, [scan])
@@ -172,7 +175,7 @@ def test_python_decides_on_a_value_that_the_server_cannot_encode(
 def test_invalid_key_is_reported(url, values, unique_views, cause):
     store_values(url, "int", values)
     views = {("g", "t"): define_scan("integer", ("value",))[:2]}
-    with closing(ReadSnapshot(url, views, unique_views=unique_views)) as snapshot:
+    with closing(ReadSnapshot(connect_snapshot(url), views, unique_views=unique_views)) as snapshot:
         [result] = snapshot.summarize_shared_tables([("g", "t")])
     assert result.invalid_row_cause == f"g.t: {cause}"
 

@@ -5,6 +5,7 @@ from contextlib import closing
 import psycopg
 import pytest
 
+from dejima.backends.postgresql.dialect import POSTGRESQL_DIALECT
 from dejima.backends.postgresql.plan_choice import PlanChooser
 from dejima.model.transactions import Statement
 from dejima.sql.literals import lift_literals
@@ -75,5 +76,5 @@ def test_planned_query_follows_a_change_of_its_columns(member):
     ],
 )
 def test_statement_by_key_keeps_its_prepared_plan(member, sql, expected):
-    text, _ = lift_literals(sql, "postgres")
+    text, _ = lift_literals(sql, POSTGRESQL_DIALECT)
     assert PlanChooser(member.database.get_catalog()).needs_custom_plan(text) is expected

@@ -10,6 +10,7 @@ import uvloop
 
 from dejima.backends.postgresql import query_pipeline
 from dejima.backends.postgresql.connection import decode_rows
+from dejima.backends.postgresql.system import PostgresqlSystem
 from dejima.frontends.queries import QueryExecutor
 from dejima.model.transactions import Refusal, Statement
 from tests.support.members import Member, build_step, define_share
@@ -30,7 +31,7 @@ class Client:
         self.executor = self.loop.run_until_complete(self._create_executor())
 
     async def _create_executor(self):
-        return QueryExecutor(self.service, is_embedded=False)
+        return QueryExecutor(self.service, PostgresqlSystem())
 
     def submit_query(self, sql, value, timeout_seconds=60):
         future = self.loop.create_future()

@@ -11,6 +11,7 @@ from msgspec import json
 from dejima.backends.postgresql.apply.sequences import SEQUENCE_TABLE
 from dejima.backends.postgresql.apply.store import PostgresqlStore
 from dejima.backends.postgresql.catalog.schema import MemberSchema
+from dejima.backends.postgresql.catalog.view_inspector import PostgresqlViewInspector
 from dejima.backends.postgresql.errors import UNDEFINED_TABLE, ServerError, build_busy_error, translate_error
 from dejima.backends.postgresql.input_limit import OversizedRowError, OversizedStatements
 from dejima.backends.postgresql.plan_choice import PlanChooser
@@ -39,6 +40,8 @@ from dejima.engine.refusals import StepError, build_view_write_error, collect_re
 from dejima.errors import StorageError
 from dejima.model.changes import Row
 from dejima.model.transactions import StatementResult, Status
+from dejima.rules.views.inspection import ViewInspector
+from dejima.sql.catalog import Catalog
 
 _current_state: ContextVar[TrialState | None] = ContextVar("trial_state", default=None)
 _current_spill: ContextVar[Spill | None] = ContextVar("spill", default=None)
@@ -107,6 +110,9 @@ class PostgresqlBackend:
         runner = _current_state.get()
         assert isinstance(runner, TrialRunner)
         return runner
+
+    def create_view_inspector(self, catalog: Catalog) -> ViewInspector:
+        return PostgresqlViewInspector(catalog, lambda sql: self.fetch_rows(self.prepare_rule(sql), {}))
 
     def define_shared_table(self, name: str, columns: dict[str, Any], select_sql: str) -> list[int]:
         with _translate_errors(), self._pool.use_connection() as connection:

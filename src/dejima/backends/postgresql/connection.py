@@ -16,7 +16,7 @@ from psycopg.rows import namedtuple_row
 from dejima.backends.postgresql.catalog.queries import COMMITS_TABLE
 from dejima.backends.postgresql.errors import INDETERMINATE_DATATYPE, ServerError, build_stale_result_error
 from dejima.backends.postgresql.input_limit import InputLimit, OversizedRowError
-from dejima.backends.postgresql.pinned_url import PinnedUrl, ServerIdentity
+from dejima.backends.postgresql.pinned_url import PinnedUrl
 from dejima.backends.postgresql.values import (
     ARRAY_OIDS,
     TEXT_OID,
@@ -27,6 +27,7 @@ from dejima.backends.postgresql.values import (
 )
 from dejima.backends.postgresql.watched_session import FAILOVER_MESSAGE, WatchedSession
 from dejima.engine import waiting
+from dejima.engine.commits.timelines import ServerIdentity
 from dejima.engine.refusals import MAX_RESULT_BYTES, StepError, build_result_limit_error
 from dejima.errors import DatabaseUnavailableError, StorageError
 from dejima.model.changes import Row

@@ -1,22 +1,23 @@
 """Opens a member's PostgreSQL database."""
 
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from itertools import chain
 from time import monotonic
-from typing import Any
+from typing import Any, cast
 
 import psycopg
 from msgspec import structs
 
-from dejima.backends.postgresql import takeover
+from dejima.backends.postgresql import server_selection, takeover
 from dejima.backends.postgresql.apply.blockers import BlockerRemover, LockClassifier
-from dejima.backends.postgresql.apply.prepared import cancel_waiting_ddl
+from dejima.backends.postgresql.apply.prepared import cancel_waiting_ddl, check_resolved
 from dejima.backends.postgresql.apply.staging import StagedWrites
 from dejima.backends.postgresql.apply.store import AttachedStore, PostgresqlStore
 from dejima.backends.postgresql.attachment import Attachment
 from dejima.backends.postgresql.backend import PostgresqlBackend
+from dejima.backends.postgresql.catalog import partition_layouts
 from dejima.backends.postgresql.catalog.prerequisites import list_server_errors
 from dejima.backends.postgresql.catalog.queries import COMMITS_TABLE, RESULTS_TABLE
 from dejima.backends.postgresql.catalog.schema import MemberSchema
@@ -24,7 +25,9 @@ from dejima.backends.postgresql.connection import Connection, build_call
 from dejima.backends.postgresql.errors import ServerError, translate_error
 from dejima.backends.postgresql.lock_timeouts import execute_with_lock_timeout, is_lock_timeout
 from dejima.backends.postgresql.pinned_url import PinnedUrl
-from dejima.backends.postgresql.schema import absent_members, installation
+from dejima.backends.postgresql.schema import absent_members, installation, partition_images, table_images
+from dejima.backends.postgresql.schema.definition_tracker import PostgresqlDefinitionTracker
+from dejima.backends.postgresql.schema.reservation import reserve_tables
 from dejima.backends.postgresql.sessions.database import SessionDatabase, build_ended_session_error
 from dejima.backends.postgresql.sessions.drawn_keys import DrawnKeyChecker, LockedTableError
 from dejima.backends.postgresql.sessions.host import SessionHost
@@ -34,10 +37,13 @@ from dejima.backends.postgresql.trials.requests import RequestRunner
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.peer import NO_MIRROR
 from dejima.engine import waiting
+from dejima.engine.adapter import Adapter, Reservation, ServerWriter
 from dejima.engine.claims import runner as claims
-from dejima.engine.engine import Engine
+from dejima.engine.commits.timelines import TimelineHistory
+from dejima.engine.copies.table_images import ImagePart, TableImage, decompress_parts
+from dejima.engine.definitions import DefinitionTracker
 from dejima.engine.interface import Commit, OpenCommit, Refused, Step, StepResult, Trial, TrialRequest
-from dejima.engine.jobs import UNREADABLE_RESULT
+from dejima.engine.jobs import UNREADABLE_RESULT, ReserveTables
 from dejima.engine.refusals import UNIQUE_VIOLATION, StepError
 from dejima.engine.shares import get_sql_name
 from dejima.errors import (
@@ -56,7 +62,7 @@ _BLOCKED_CODES = ("database_busy", "database_contended")
 _OWN_TABLES_CALL = build_call(f"SELECT FROM {COMMITS_TABLE}, {RESULTS_TABLE} LIMIT 0")
 
 
-class PostgresqlDatabase(Engine):
+class PostgresqlDatabase(Adapter):
     """Pooled connections run trials with triggers on, and another applies commits with triggers off."""
 
     def __init__(
@@ -123,7 +129,6 @@ class PostgresqlDatabase(Engine):
         return False
 
     def take_over(self) -> bool:
-        """Make the adapter of a standby the writer. Return False if it has to be opened again."""
         with suppress(DejimaError, psycopg.Error):
             takeover.end_other_writers(self.store.connection, self.pool.list_backend_pids())
             if self.has_current_schema():
@@ -134,6 +139,75 @@ class PostgresqlDatabase(Engine):
                 self.store.load_state()
                 return self.has_current_schema() and not self.schema.has_outdated_triggers
         return False
+
+    def pin_url(self, url: str, position: int) -> str:
+        pinned_url = PinnedUrl.from_server(url, self.store.url.server, position)
+        pinned_url.start_time = self.store.url.start_time
+        return pinned_url
+
+    def is_connected_to(self, url: str) -> bool:
+        return isinstance(url, PinnedUrl) and self.store.connection.server == url.server
+
+    def record_server(self, history: TimelineHistory) -> TimelineHistory:
+        return server_selection.record_server(history, self.store.connection)
+
+    def get_server_writer(self) -> ServerWriter:
+        return self.store
+
+    def abort_sessions(self) -> None:
+        self.session_host.abort_transactions()
+
+    def create_definition_tracker(self) -> DefinitionTracker:
+        return PostgresqlDefinitionTracker(self.schema, self.store.connection)
+
+    def read_image_parts(self, url: str, names: Collection[str]) -> Iterable[ImagePart]:
+        return table_images.read_tables(url, [self.schema.tables[name] for name in sorted(names)])
+
+    def install_image(self, url: str, image: TableImage) -> None:
+        if image.partition_changes:
+            partition_images.install_image(url, image)
+        else:
+            table_images.write_tables(url, decompress_parts(image))
+
+    def reserve_tables(self, url: str, config: PeerConfig, job: ReserveTables) -> Connection:
+        return waiting.run_in_thread(partial(reserve_tables, url, config, job.table_oids, job.script))
+
+    def use_reservation(self, reservation: Reservation) -> None:
+        self.store.reservation = cast(Connection, reservation)
+
+    def finish_migration(self, script: str) -> None:
+        if self.schema.catalog.partition_roots:
+            with self.store.connection.open_session() as session:
+                partition_layouts.mark_migrated_partitions(session, script)
+
+    def track_partitions(self) -> None:
+        self.pool.monitor.tracks_partitions = any(
+            table.is_partitioned for table in self.schema.tables.values()
+        )
+
+    def has_unlogged_partitions(self) -> bool:
+        if not self.pool.monitor.tracks_partitions:
+            return False
+        with suppress(StorageError):
+            self.requests.check_schema(self.store.connection)
+            return self.pool.monitor.has_unlogged_partitions
+        return True
+
+    def create_partition_commit(self, url: str) -> Commit | None:
+        if (monitor := self.pool.monitor).problem or not monitor.has_unlogged_partitions:
+            return None
+        try:
+            return waiting.run_in_thread(partial(partition_images.create_commit, url, self.schema.tables))
+        except StorageError:
+            return None
+        except DejimaError as error:
+            monitor.partition_problem = (
+                f"another connection attached partitions, and {error}: detach them, and attach fewer rows"
+            )
+            return None
+
+    def mark_partitions_logged(self, image: TableImage) -> None:
+        self.set_metadata(partition_layouts.LOGGED_LAYOUT, partition_images.encode_layout(image))
 
     def create_attachment(self) -> Attachment:
         """Return the argument of `attach_database`, which is valid until this adapter closes."""
@@ -328,6 +402,12 @@ class PostgresqlDatabase(Engine):
 
     def list_prepared(self) -> set[str]:
         return set(self.store.prepared.transaction_ids)
+
+    def check_resolved(self, transaction_ids: Collection[str]) -> None:
+        check_resolved(self.store.connection, transaction_ids)
+
+    def mark_unlogged(self, transaction_ids: set[str]) -> None:
+        self.blockers.unlogged_prepared_ids = transaction_ids
 
     def discard_prepared(self, transaction_ids: Collection[str]) -> None:
         if self.store.prepared.discard_transactions(transaction_ids):

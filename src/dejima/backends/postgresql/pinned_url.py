@@ -1,20 +1,8 @@
 """A database URL that admits only one of the servers that it may lead to."""
 
-from typing import NamedTuple, Self
+from typing import Self
 
-
-class ServerIdentity(NamedTuple):
-    """It outlasts a restart of the server, but not a failover."""
-
-    host: str
-    hostaddr: str
-    port: str
-    timeline: str = ""
-    """PostgreSQL's own, which tells a promoted replica from its source behind one proxy. Empty if unknown."""
-
-    def has_address(self, address: "ServerIdentity") -> bool:
-        """An empty field of `address` stands for a default, and matches any value."""
-        return all(value in ("", own_value) for value, own_value in zip(address, self, strict=True))
+from dejima.engine.commits.timelines import ServerIdentity
 
 
 class PinnedUrl(str):

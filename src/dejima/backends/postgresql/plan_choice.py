@@ -6,8 +6,10 @@ lifted literal is, and locks every partition of its tables.
 
 from functools import lru_cache
 
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.rules.views.syntax import split_conjuncts
-from dejima.sql.catalog import Catalog, Table
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Table
 from dejima.sql.errors import StatementError
 from dejima.sql.literals import LITERAL_PREFIX
 from dejima.sql.names import get_table_name
@@ -35,7 +37,7 @@ class PlanChooser:
         views = self._catalog.views
         words, pending = set[str](), [sql]
         while pending:
-            new_words = set(split_words(pending.pop())) - words
+            new_words = set(split_words(pending.pop(), POSTGRESQL_SYNTAX)) - words
             words |= new_words
             pending += [views[word] for word in new_words if word in views]
         return not words.isdisjoint(self._partitioned_names)
@@ -43,7 +45,7 @@ class PlanChooser:
     def _find_selective_literal(self, sql: str) -> bool:
         """Return whether a literal is in a condition of a query that finds its rows by no unique key."""
         try:
-            tree = parse_statement(sql, "postgres")
+            tree = parse_statement(sql, POSTGRESQL_SYNTAX)
         except StatementError:
             return True
         literals = (node for node in tree.find_all(exp.Placeholder) if node.name.startswith(LITERAL_PREFIX))

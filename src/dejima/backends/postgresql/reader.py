@@ -28,6 +28,7 @@ from dejima.backends.postgresql.statements import (
     create_shared_view,
     describe_query,
 )
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.backends.postgresql.trials.transaction import ROLLBACK
 from dejima.backends.postgresql.values import UNKNOWN_OID, encode_parameters
 from dejima.engine.commits.feed import MAX_PAGE_BYTES, decode_batches, list_schemas
@@ -176,7 +177,7 @@ class PostgresqlReader:
     def _names_only_managed_tables(self, sql: str) -> bool:
         catalog = self._schema.catalog
         try:
-            nodes = list(parse_statement(sql, "postgres").find_all(exp.Table))
+            nodes = list(parse_statement(sql, POSTGRESQL_SYNTAX).find_all(exp.Table))
         except StatementError:
             return False
         names = (NameResolver(catalog).resolve_table(node) for node in nodes if node.name)

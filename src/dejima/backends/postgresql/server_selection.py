@@ -10,10 +10,10 @@ from psycopg.conninfo import conninfo_to_dict
 from dejima.backends.postgresql.catalog.queries import COMMITS_TABLE, OWN_SCHEMA, RELATIONS
 from dejima.backends.postgresql.connection import Connection, list_addresses, open_probe
 from dejima.backends.postgresql.errors import ServerError
-from dejima.backends.postgresql.pinned_url import PinnedUrl, ServerIdentity
+from dejima.backends.postgresql.pinned_url import PinnedUrl
 from dejima.config.model import PeerConfig
 from dejima.engine.commits.metadata import TIMELINES
-from dejima.engine.commits.timelines import TimelineHistory
+from dejima.engine.commits.timelines import ServerIdentity, TimelineHistory
 from dejima.errors import DatabaseUnavailableError, StorageError
 
 _LINEAGE_SQL = f"""SELECT concat(system_identifier, ':', to_regclass('{COMMITS_TABLE}')::oid)

@@ -3,6 +3,7 @@
 import re
 from typing import NamedTuple
 
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.sql.functions import AGGREGATES
 from dejima.sql.tokens import Tokens
 
@@ -37,7 +38,7 @@ def _get_symbol(token: str) -> str:
 
 def parse_filtered_view(scan_sql: str) -> FilteredView | None:
     """Return the parts of the view in a `ViewPlan.scan_sql`, if each of its rows is one row of its join."""
-    tokens = Tokens(scan_sql, "postgres")
+    tokens = Tokens(scan_sql, POSTGRESQL_SYNTAX)
     start = tokens.find_token(0, "from") + 2
     if (
         start + 1 >= len(tokens.items)

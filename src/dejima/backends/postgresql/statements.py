@@ -8,6 +8,7 @@ from msgspec import Struct
 from dejima.backends.postgresql.catalog.queries import OWN_SCHEMA, VIEW_ANCHOR
 from dejima.backends.postgresql.connection import Command, Connection, build_call
 from dejima.backends.postgresql.errors import ServerError
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.backends.postgresql.trials.claim_locks import ClaimLock
 from dejima.backends.postgresql.values import UNKNOWN_OID, get_column_type
 from dejima.engine.backend import Operation
@@ -56,7 +57,9 @@ class Query(Struct):
 
 def build_query(sql: str, *, needs_custom_plan: bool = False) -> Query:
     numbers: dict[str, int] = {}
-    text = replace_parameters(sql, "postgres", lambda name: f" ${numbers.setdefault(name, len(numbers) + 1)}")
+    text = replace_parameters(
+        sql, POSTGRESQL_SYNTAX, lambda name: f" ${numbers.setdefault(name, len(numbers) + 1)}"
+    )
     return Query(text, tuple(numbers), needs_custom_plan=needs_custom_plan)
 
 
@@ -68,7 +71,7 @@ def check_client_sql(sql: str, system_functions: Collection[str]) -> None:
     """Refuse SQL that could change the peer's session, or reach beyond the member's tables."""
     if "\0" in sql:
         raise _build_forbidden_error("sql contains a NUL character")
-    words = ["", *split_words(sql), ""]
+    words = ["", *split_words(sql, POSTGRESQL_SYNTAX), ""]
     if words[1] not in _FIRST_WORDS:
         raise _build_forbidden_error("only SELECT, INSERT, UPDATE and DELETE are allowed")
     for previous, word, following in zip(words, words[1:], words[2:], strict=False):

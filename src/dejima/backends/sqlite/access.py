@@ -11,6 +11,7 @@ from msgspec import Struct
 from dejima.backends.sqlite.collations import remove_collations
 from dejima.backends.sqlite.parameters import order_parameters
 from dejima.backends.sqlite.schema import PROTOCOL_TABLES, list_virtual_tables
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.absent_members import ABSENT_MEMBER_TABLE
 from dejima.engine.refusals import MAX_RESULT_BYTES, StepError
 from dejima.model.transactions import CHANGES_PARAMETER, Status
@@ -103,7 +104,7 @@ class Inspector:
 
     def _authorize_joined_tables(self, statement: InspectedStatement) -> None:
         """SQLite does not report a table of which only USING or NATURAL reads a column."""
-        tokens = Tokens(statement.sql)
+        tokens = Tokens(statement.sql, SQLITE_SYNTAX)
         if any(token.text in ("using", "natural") for token in tokens.items):
             for index in range(1, len(tokens.items)):
                 is_function = tokens[index].startswith("sqlite_") and tokens[index + 1] == "("
@@ -178,7 +179,7 @@ class _NullParameters(dict[str, None]):
 
 def _replace_changes_calls(sql: str) -> str:
     """SQLite cannot set the value of `changes()`, so it becomes a parameter."""
-    tokens = Tokens(sql)
+    tokens = Tokens(sql, SQLITE_SYNTAX)
     for index in reversed(range(len(tokens.items) - 2)):
         if (tokens.get_name(index), tokens[index + 1], tokens[index + 2]) == ("changes", "(", ")"):
             start, end = tokens.items[index].start, tokens.items[index + 2].end
@@ -187,7 +188,7 @@ def _replace_changes_calls(sql: str) -> str:
 
 
 def _extract_statement(sql: str) -> str:
-    tokens = Tokens(sql)
+    tokens = Tokens(sql, SQLITE_SYNTAX)
     if tokens[0] not in _STATEMENT_KEYWORDS:
         raise build_forbidden_error("only SELECT, INSERT, UPDATE and DELETE are allowed")
     end = [token.text for token in tokens.items].index(";")

@@ -27,6 +27,7 @@ from dejima.backends.sqlite.rowids import rewrite_inserts
 from dejima.backends.sqlite.schema import PROTOCOL_TABLES, list_table_names
 from dejima.backends.sqlite.schema_changes import SchemaWatcher
 from dejima.backends.sqlite.store import SqliteStore
+from dejima.backends.sqlite.view_inspector import SqliteViewInspector
 from dejima.config.model import PeerConfig, Settings
 from dejima.engine import refusals, waiting
 from dejima.engine.backend import Operation, ViewWrite
@@ -42,6 +43,8 @@ from dejima.engine.refusals import (
 )
 from dejima.model.changes import Row
 from dejima.model.transactions import SHORT_LIMIT_PARAMETER, StatementResult, Status
+from dejima.rules.views.inspection import ViewInspector
+from dejima.sql.catalog import Catalog
 from dejima.sql.tokens import fold_name
 
 _PROGRESS_INTERVAL_INSTRUCTIONS = 2000
@@ -123,6 +126,9 @@ class SqliteBackend:
         self.connection.pragma("writable_schema", "RESET")
         self.store.rowids.load_rowids()
         self.store.load_state()
+
+    def create_view_inspector(self, catalog: Catalog) -> ViewInspector:
+        return SqliteViewInspector(catalog)
 
     def define_shared_table(self, name: str, columns: dict[str, Any], select_sql: str) -> None:
         self.prepare_rule(select_sql)

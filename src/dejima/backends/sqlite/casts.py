@@ -1,5 +1,6 @@
 """Refuses casts to the types that SQLite lacks. It would reduce their text to its numeric prefix."""
 
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.refusals import StepError
 from dejima.model.transactions import Status
 from dejima.sql.tokens import Tokens
@@ -17,7 +18,7 @@ def check_casts(sql: str) -> None:
     """Raise `StepError` if the client's `sql` casts anything but NULL to such a type."""
     if "cast" not in sql.lower():
         return
-    tokens, opening_indexes = Tokens(sql), list[int]()
+    tokens, opening_indexes = Tokens(sql, SQLITE_SYNTAX), list[int]()
     for index, (text, _, _) in enumerate(tokens.items):
         if text == "(":
             opening_indexes.append(index)

@@ -1,7 +1,7 @@
 """Opens a member's SQLite database."""
 
 import logging
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
 from itertools import count
@@ -13,12 +13,17 @@ from dejima.backends.sqlite.backend import SqliteBackend
 from dejima.backends.sqlite.connection import open_writer
 from dejima.backends.sqlite.damage import check_marked_database, is_corruption, is_marked, mark_corrupt
 from dejima.backends.sqlite.store import BlockedWriteError
+from dejima.backends.sqlite.table_images import install_sqlite_image, read_sqlite_tables
 from dejima.backends.sqlite.timestamp_formats import TimestampFormatTracker
 from dejima.config.model import Alliance, PeerConfig, Retention
 from dejima.engine import waiting
+from dejima.engine.adapter import Adapter
 from dejima.engine.chunks.encoding import ChunkList
-from dejima.engine.engine import Engine
+from dejima.engine.copies.table_images import ImagePart, TableImage
+from dejima.engine.definitions import DefinitionTracker
 from dejima.engine.interface import Accepted, Commit, Step, StepResult, Trial, TrialRequest
+from dejima.engine.jobs import ReserveTables
+from dejima.engine.migrations.unlogged_tables import parse_unlogged_marker, update_unlogged_tables
 from dejima.engine.refusals import TRANSACTION_TOO_LARGE, StepError
 from dejima.engine.steps.column_copies import ColumnCopyRunner
 from dejima.errors import ConfigurationError, StorageError, TablesLockedError
@@ -35,7 +40,10 @@ _memory_database_numbers = count()
 logger = logging.getLogger(__name__)
 
 
-class SqliteDatabase(Engine):
+class SqliteDatabase(Adapter):
+    retryable_error_type = BlockedWriteError
+    can_reopen_reserved = False
+
     def __init__(
         self, connection: apsw.Connection, filename: str, alliance: Alliance, config: PeerConfig
     ) -> None:
@@ -43,7 +51,7 @@ class SqliteDatabase(Engine):
         super().__init__(backend, alliance, config)
         self.connection = connection
         self.define_named_views = backend.define_named_views
-        self.reserve_migration = backend.store.reserve_migration
+        self._path = Path(filename)
         self.sqlite_store = backend.store
         self._sqlite = backend
         self._timestamp_formats = TimestampFormatTracker(self.views.values(), backend)
@@ -159,11 +167,24 @@ class SqliteDatabase(Engine):
         return not self._sqlite.schema.problem
 
     def take_over(self) -> bool:
-        """Prepare the adapter of a standby for trials. Return False if it has to be opened again."""
         with suppress(apsw.Error):
             self.reload_state()
             return self.has_current_schema()
         return False
+
+    def create_definition_tracker(self) -> DefinitionTracker:
+        return self.sqlite_store.create_definition_tracker()
+
+    def read_image_parts(self, url: str, names: Collection[str]) -> Iterable[ImagePart]:
+        return read_sqlite_tables(self._path, names)
+
+    def install_image(self, url: str, image: TableImage) -> None:
+        install_sqlite_image(self._path, image)
+
+    def reserve_tables(self, url: str, config: PeerConfig, job: ReserveTables) -> None:
+        """The adapter keeps the write lock of the whole database."""
+        update_unlogged_tables(self, parse_unlogged_marker(job.script), ())
+        self.sqlite_store.reserve_migration(job.script)
 
     def reload_state(self) -> None:
         """Call this after replacing the contents of `connection`, as a simulated restart does."""

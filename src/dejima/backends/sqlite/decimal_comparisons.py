@@ -6,10 +6,11 @@ from collections.abc import Callable, Collection, Iterator
 from decimal import Decimal
 from typing import Any
 
+from dejima.backends.sqlite.parameter_types import FIRST_RESULT_INDEXES
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.config.model import ColumnType
 from dejima.engine.refusals import StepError
 from dejima.model.values import InvalidValueError, canonicalize_value, get_collation_name
-from dejima.rules.putbacks.parameter_types import FIRST_RESULT_INDEXES
 from dejima.sql.errors import StatementError
 from dejima.sql.expressions.source_text import SourceSpans, get_source_spans
 from dejima.sql.parsing import parse_sql
@@ -63,7 +64,7 @@ def rewrite_decimal_comparisons(sql: str, parameter_names: Collection[str]) -> s
     if not any(cast in sql for cast in casts):
         return sql
     try:
-        tree = parse_sql(sql, "sqlite", keeps_text=True)
+        tree = parse_sql(sql, SQLITE_SYNTAX, keeps_text=True)
     except StatementError:  # Compiling the rule reports it.
         return sql
     spans = get_source_spans(tree)

@@ -16,12 +16,13 @@ from dejima.backends.sqlite.guards import list_guarded_tables
 from dejima.backends.sqlite.schema import (
     DEFINITIONS_SQL,
     GUARD_PREFIX,
-    ROWID_NAMES,
     list_table_names,
     read_view_definitions,
 )
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.commits.metadata import FEED_SCHEMAS
 from dejima.errors import LogGapError, StorageError
+from dejima.sql.definitions import ROWID_NAMES
 from dejima.sql.text import quote_name, quote_names, quote_text
 from dejima.sql.tokens import fold_name, split_words
 
@@ -249,7 +250,7 @@ def _list_written_virtual_tables(connection: apsw.Connection, tables: Collection
         for table in tables
         for object_type, _, sql in connection.execute(_OBJECTS_SQL, (table,)).fetchall()
         if object_type == "trigger"
-        for word in split_words(str(sql), "sqlite")
+        for word in split_words(str(sql), SQLITE_SYNTAX)
     }
     return words.intersection(map(fold_name, list_table_names(connection, "virtual")))
 

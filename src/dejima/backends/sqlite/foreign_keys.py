@@ -6,7 +6,7 @@ from dejima.backends.sqlite.schema import StoredTable
 from dejima.engine.backend import Operation
 from dejima.model.changes import Row
 from dejima.rules.rows import RowGetter, build_getter
-from dejima.sql.catalog import ForeignKey, Table
+from dejima.sql.definitions import ForeignKey, Table
 from dejima.sql.text import quote_name
 
 

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from typing import Any
 
 from dejima.backends.sqlite.schema import StoredTable
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.backend import Operation
 from dejima.engine.origin import ORIGIN_FUNCTION
 from dejima.sql.catalog import INDEX_STATEMENT_TABLE
@@ -27,7 +28,7 @@ class IndexStatement:
 
     def __init__(self, trigger_sql: str, table: StoredTable | None) -> None:
         """`table` is that of the trigger, or None for a view."""
-        tokens = Tokens(trigger_sql)
+        tokens = Tokens(trigger_sql, SQLITE_SYNTAX)
         self._is_insert = tokens[0] in ("insert", "replace")
         self.arguments: list[str] = []
         """The trigger's expression for each parameter."""

@@ -9,6 +9,7 @@ from typing import Any
 import apsw
 
 from dejima.backends.sqlite.connection import run_script
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.migrations.steps import Requirement
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import fold_name, split_statements, split_words
@@ -41,7 +42,7 @@ def run_migration(connection: apsw.Connection, script: str, *, is_first_apply: b
     """Run `script`, which has passed its check on a database that may have had other indexes and tables."""
     markers = {_build_marker(each): each for each in Requirement}
     has_skipped = False
-    for previous, sql in pairwise(["", *split_statements(script, "sqlite")]):
+    for previous, sql in pairwise(["", *split_statements(script, SQLITE_SYNTAX)]):
         requirement = markers.get(previous, Requirement.REQUIRED)
         if has_skipped and requirement is Requirement.UNMANAGED:
             continue
@@ -98,7 +99,7 @@ def _try_statement(connection: apsw.Connection, sql: str) -> str | None:
         if match and (name := fold_name("".join(match.groups("")))) in _read_definitions(connection):
             return name
         is_index_missing = str(error).startswith(_MISSING_INDEX_ERRORS)
-        if not (is_index_missing and split_words(sql, "sqlite")[0] in ("drop", "reindex")):
+        if not (is_index_missing and split_words(sql, SQLITE_SYNTAX)[0] in ("drop", "reindex")):
             raise
     return None
 

@@ -2,21 +2,25 @@
 
 import re
 from collections import deque
+from contextlib import closing
+from pathlib import Path
 
 import apsw
 from msgspec.structs import replace
 
 from dejima.backends.sqlite.access import Inspector
-from dejima.backends.sqlite.connection import run_script
-from dejima.backends.sqlite.guards import list_guarded_tables
-from dejima.backends.sqlite.schema import StoredTable, list_table_names, read_catalog
+from dejima.backends.sqlite.connection import open_writer, run_script
+from dejima.backends.sqlite.dialect import SQLITE_DIALECT
+from dejima.backends.sqlite.guards import install_guards, list_guarded_tables
+from dejima.backends.sqlite.schema import PROTOCOL_TABLES, StoredTable, list_table_names, read_catalog
 from dejima.backends.sqlite.script_state import discard_script_state
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.backends.sqlite.triggers import create_trigger_copies
 from dejima.config.model import PeerConfig
 from dejima.engine.migrations.table_selection import TableGraph, remove_column_names, select_managed_tables
 from dejima.engine.origin import ORIGIN_FUNCTION, find_origin_readers
 from dejima.engine.refusals import StepError
-from dejima.errors import ConfigurationError
+from dejima.errors import ConfigurationError, DejimaError
 from dejima.sql.catalog import Catalog
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import fold_name, split_statements, split_words
@@ -50,14 +54,14 @@ def _remove_internal_tables(script: str) -> str:
     if not _INTERNAL_TABLE_PATTERN.search(script):
         return script
     return ";\n".join(
-        sql for sql in split_statements(script, "sqlite") if not _INTERNAL_TABLE_PATTERN.match(sql)
+        sql for sql in split_statements(script, SQLITE_SYNTAX) if not _INTERNAL_TABLE_PATTERN.match(sql)
     )
 
 
 def read_origin_readers(connection: apsw.Connection, config: PeerConfig) -> frozenset[str]:
     """Like `find_origin_readers`, for the schema of `connection`."""
     rows = connection.execute("SELECT iif(type = 'view', name, ''), sql FROM sqlite_schema WHERE sql NOTNULL")
-    return find_origin_readers(config, [(str(name), str(sql)) for name, sql in rows], "sqlite")
+    return find_origin_readers(config, [(str(name), str(sql)) for name, sql in rows], SQLITE_SYNTAX)
 
 
 def read_managed_catalog(
@@ -69,7 +73,7 @@ def read_managed_catalog(
         if fold_name(name) not in existing:
             cause = f"no such table: {name}"
             raise ConfigurationError(config.file, "exempt_tables", cause, "correct or remove the name")
-    catalog = read_catalog(connection, tables.values())
+    catalog = read_catalog(connection, tables.values(), SQLITE_DIALECT)
     reasons = select_managed_tables(config, _build_table_graph(catalog, list_guarded_tables(connection)))
     return replace(
         catalog,
@@ -84,15 +88,19 @@ def _build_table_graph(catalog: Catalog, guarded_tables: list[str]) -> TableGrap
     code = {name: "\n;".join(trigger.sql for trigger in table.triggers) for name, table in tables.items()}
     for name, sql in catalog.views.items():
         triggers = (trigger.sql for trigger in catalog.view_triggers.get(name, ()))
-        code[name] = "\n;".join([remove_column_names(sql, "sqlite"), *triggers])
+        code[name] = "\n;".join([remove_column_names(sql, SQLITE_SYNTAX), *triggers])
 
     def find_relations(sql: str) -> set[str]:
-        words = ["", "", *(word.strip("'") for word in split_words(sql, "sqlite"))]  # A string can be a name.
+        words = [
+            "",
+            "",
+            *(word.strip("'") for word in split_words(sql, SQLITE_SYNTAX)),
+        ]  # A string can be a name.
         triples = zip(words, words[1:], words[2:], strict=False)
         return code.keys() & {word for schema, dot, word in triples if dot != "." or schema == "main"}
 
     keys = [(name, key.parent_table) for name, table in tables.items() for key in table.foreign_keys]
-    return TableGraph("sqlite", tables, guarded_tables, keys, code, find_relations)
+    return TableGraph(SQLITE_SYNTAX, tables, guarded_tables, keys, code, find_relations)
 
 
 def check_tables(tables: dict[str, StoredTable], managed: dict[str, StoredTable], file: str) -> None:
@@ -153,3 +161,13 @@ def copy_triggers(
             cause = f"a trigger on table {name} cannot run: {error}"
             fix = "correct the trigger, or exempt all of its tables or none"
             raise ConfigurationError(file, "exempt_tables", cause, fix) from None
+
+
+def uninstall_objects(path: Path, peer_name: str) -> None:
+    try:
+        with closing(open_writer(str(path), durable=True)) as connection, connection:
+            install_guards(connection, [], peer_name)
+            for table in PROTOCOL_TABLES:
+                connection.execute(f"DROP TABLE IF EXISTS {table}")
+    except apsw.Error as error:
+        raise DejimaError(f"cannot remove the peer's tables from {path}: {error}") from None

@@ -9,8 +9,8 @@ from typing import Any
 import apsw
 from msgspec.structs import replace
 
-from dejima.backends.connect import MEMORY_URL, open_database
 from dejima.backends.sqlite.connection import open_connection, run_script
+from dejima.backends.sqlite.database import open_sqlite_database
 from dejima.backends.sqlite.guards import list_guarded_tables
 from dejima.backends.sqlite.indexes import mark_statement
 from dejima.backends.sqlite.migration_rows import (
@@ -19,8 +19,9 @@ from dejima.backends.sqlite.migration_rows import (
     format_rows,
     list_sequence_statements,
 )
-from dejima.backends.sqlite.schema import DEFINITIONS_SQL, ROWID_NAMES
+from dejima.backends.sqlite.schema import DEFINITIONS_SQL
 from dejima.backends.sqlite.script_state import check_pragma
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.config.model import Alliance, PeerConfig
 from dejima.engine.migrations.sources import build_source_marker
 from dejima.engine.migrations.steps import (
@@ -32,6 +33,7 @@ from dejima.engine.migrations.steps import (
 )
 from dejima.errors import DejimaError
 from dejima.model.changes import Row
+from dejima.sql.definitions import ROWID_NAMES
 from dejima.sql.repeatability import is_repeatable
 from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tokens import Tokens, fold_name, split_statements, split_words
@@ -62,16 +64,16 @@ def record_migration(path: Path, alliance: Alliance, config: PeerConfig) -> Reco
         connection.execute("BEGIN IMMEDIATE; SAVEPOINT dejima_check")
         managed_names = set(list_guarded_tables(connection))
         script = config.migration_sql or ""
-        reads_counters = not _COUNTER_FUNCTIONS.isdisjoint(split_words(script, "sqlite"))
+        reads_counters = not _COUNTER_FUNCTIONS.isdisjoint(split_words(script, SQLITE_SYNTAX))
         recorder = _Recorder(connection, managed_names, reads_counters=reads_counters)
         with _verify_constraints(connection, script):
-            for sql in split_statements(script, "sqlite"):
+            for sql in split_statements(script, SQLITE_SYNTAX):
                 recorder.run_statement(sql)
         for table, *_ in connection.execute("PRAGMA foreign_key_check"):
             raise DejimaError(f"it would violate a foreign key of table {table}")
         schema_sql = "\n;".join(str(sql) for (sql,) in connection.execute(DEFINITIONS_SQL))
         migrated_config = replace(config, schema_sql=schema_sql)
-        with closing(open_database(alliance, migrated_config, MEMORY_URL, durable=False)) as database:
+        with closing(open_sqlite_database(alliance, migrated_config, None, durable=False)) as database:
             catalog = database.get_catalog()
         recording = recorder.finish_recording(managed_names.union(catalog.management_reasons))
         logged_sql = "".join(f"{mark_statement(*each)}\n;" for each in recording.list_statements()) or ";"
@@ -133,7 +135,7 @@ class _Recorder:
         return {self._ids["main", name] for name in names if ("main", name) in self._ids}
 
     def run_statement(self, sql: str) -> None:
-        tokens = Tokens(sql)
+        tokens = Tokens(sql, SQLITE_SYNTAX)
         check_pragma(tokens)
         if tokens[0] in ("savepoint", "rollback"):
             return self._run_savepoint_command(tokens)

@@ -8,6 +8,7 @@ from typing import Any
 
 import apsw
 
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.model.changes import Row
 from dejima.sql.text import quote_name, quote_names, quote_text
 from dejima.sql.tokens import Tokens
@@ -76,7 +77,7 @@ def list_sequence_statements(connection: apsw.Connection, schema: str, table: st
     """Return statements that set the AUTOINCREMENT counter of `table`, which its rows do not determine."""
     query = f"SELECT name, sql FROM {schema}.sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE"
     name, definition = connection.execute(query, (table,)).get
-    if "autoincrement" not in (token.text for token in Tokens(definition).items):
+    if "autoincrement" not in (token.text for token in Tokens(definition, SQLITE_SYNTAX).items):
         return []
     source = f"FROM {schema}.sqlite_sequence WHERE name = {quote_text(name)}"
     inserts = format_rows(connection.execute(f"SELECT name, seq {source}"))

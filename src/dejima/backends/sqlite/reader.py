@@ -16,6 +16,7 @@ from dejima.backends.sqlite.client_state import ClientState
 from dejima.backends.sqlite.connection import STATEMENT_ERRORS, open_connection, translate_error
 from dejima.backends.sqlite.parameters import order_parameters
 from dejima.backends.sqlite.spellings import ColumnName, build_prefix_query, get_spelling_tracker
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.backends.sqlite.timestamp_formats import TimestampFormat, sample_format
 from dejima.backends.sqlite.triggers import (
     VIEW_WRITE_FUNCTION,
@@ -159,7 +160,7 @@ class SqliteReader:
     def describe_statement(self, sql: str) -> StatementResult:
         try:
             self._refresh_schema()
-            inspected = self._get_statement(remove_locking_clauses(sql, "sqlite"))
+            inspected = self._get_statement(remove_locking_clauses(sql, SQLITE_SYNTAX))
         except (StepError, *STATEMENT_ERRORS) as error:
             raise self.build_error(error) from None
         return StatementResult(inspected.columns, [], 0, inspected.column_types)

@@ -8,6 +8,7 @@ from typing import Any
 
 import apsw
 
+from dejima.backends.sqlite.affinity import get_affinity
 from dejima.backends.sqlite.index_statements import (
     EXECUTE_FUNCTION,
     has_index_statement,
@@ -20,7 +21,7 @@ from dejima.engine.interface import Commit
 from dejima.errors import StorageError
 from dejima.rules.rows import RowGetter, build_getter
 from dejima.sql.catalog import INDEX_STATEMENT_TABLE
-from dejima.sql.text import get_affinity, quote_name, quote_names
+from dejima.sql.text import quote_name, quote_names
 
 _MIN_BULK_COUNT = 16
 _MAX_BULK_COUNT = 500

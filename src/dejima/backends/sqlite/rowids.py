@@ -10,7 +10,9 @@ from typing import Any
 
 import apsw
 
-from dejima.backends.sqlite.schema import ROWID_NAMES, StoredTable
+from dejima.backends.sqlite.schema import StoredTable
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
+from dejima.sql.definitions import ROWID_NAMES
 from dejima.sql.text import quote_name, quote_names, quote_text
 from dejima.sql.tokens import Tokens
 
@@ -57,7 +59,7 @@ class RowidAllocator:
 
 def rewrite_inserts(sql: str, tables: dict[str, StoredTable]) -> str:
     """Make each INSERT in the valid statement or trigger `sql` allocate an omitted or NULL rowid."""
-    tokens = Tokens(sql)
+    tokens = Tokens(sql, SQLITE_SYNTAX)
     pieces, offset = [], 0
     for index, token in enumerate(tokens.items):
         if token.text == "into":

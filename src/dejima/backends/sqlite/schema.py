@@ -1,16 +1,22 @@
 """Reads a member's SQLite schema."""
 
 from collections.abc import Collection
+from contextlib import closing
 from itertools import groupby, pairwise
 from operator import itemgetter
+from pathlib import Path
 from typing import Any
 
 import apsw
 from msgspec import Struct
 
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.absent_members import ABSENT_MEMBER_TABLE
 from dejima.engine.backend import RowLayout
-from dejima.sql.catalog import Catalog, Column, ForeignKey, Index, Table, Trigger
+from dejima.errors import StorageError
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import ROWID_NAMES, Column, ForeignKey, Index, Table, Trigger
+from dejima.sql.dialect import Dialect
 from dejima.sql.tokens import Tokens, fold_name
 
 PROTOCOL_TABLES = (
@@ -25,7 +31,6 @@ WHERE sql NOT NULL AND name NOT GLOB 'sqlite_*' AND name NOT GLOB 'dejima_*'
     AND tbl_name NOT IN (SELECT name FROM pragma_table_list WHERE type = 'shadow') ORDER BY rowid"""
 """Yields the statements that create the member's own schema."""
 GUARD_PREFIX = "dejima_guard_"
-ROWID_NAMES = ("rowid", "_rowid_", "oid")
 
 
 class StoredTable(Struct, frozen=True):
@@ -71,10 +76,12 @@ def read_tables(connection: apsw.Connection) -> dict[str, StoredTable]:
     }
 
 
-def read_catalog(connection: apsw.Connection, tables: Collection[StoredTable]) -> Catalog:
-    views = {name: _extract_view_query(Tokens(sql)) for name, sql in _read_views(connection).items()}
+def read_catalog(connection: apsw.Connection, tables: Collection[StoredTable], dialect: Dialect) -> Catalog:
+    views = {
+        name: _extract_view_query(Tokens(sql, SQLITE_SYNTAX)) for name, sql in _read_views(connection).items()
+    }
     return Catalog(
-        "sqlite",
+        dialect,
         {table.definition.name: table.definition for table in tables},
         views,
         view_triggers={name: found for name, found in _read_triggers(connection).items() if name in views},
@@ -118,7 +125,7 @@ def _read_table(connection: apsw.Connection, name: str, triggers: tuple[Trigger,
         "SELECT sql, wr, strict FROM main.sqlite_schema JOIN pragma_table_list(?1) USING (name, type)",
         name,
     )
-    tokens = Tokens(sql)
+    tokens = Tokens(sql, SQLITE_SYNTAX)
     pairs = list(pairwise(token.text for token in tokens.items))
     column_rows = _fetch_rows(connection, "SELECT * FROM pragma_table_xinfo(?)", name)
     column_names = tuple(fold_name(row[1]) for row in column_rows)
@@ -189,7 +196,7 @@ def _read_column(
 def read_index(connection: apsw.Connection, name: str, is_unique: int) -> Index:
     rows = _fetch_rows(connection, "SELECT lower(name), coll FROM pragma_index_xinfo(?) WHERE key", name)
     query = "SELECT coalesce(max(sql), '') FROM main.sqlite_schema WHERE type = 'index' AND name = ?"
-    tokens = Tokens(_fetch_rows(connection, query, name)[0][0])
+    tokens = Tokens(_fetch_rows(connection, query, name)[0][0], SQLITE_SYNTAX)
     keyword, end = tokens.find_token(0, "where"), tokens.find_token(0)
     return Index(
         name=fold_name(name),
@@ -210,3 +217,21 @@ def _read_foreign_keys(connection: apsw.Connection, table: str) -> tuple[Foreign
             parent_columns = _read_primary_key(connection, parent)
         foreign_keys.append(ForeignKey(columns, parent, parent_columns, *actions))
     return tuple(foreign_keys)
+
+
+def read_definitions(database_path: Path) -> list[tuple[str, str]]:
+    """Return the name and SQL of each object in a SQLite file. A missing or damaged file has none.
+
+    If no other connection is open, this also merges a write-ahead log into the file.
+    """
+    if not database_path.exists():
+        return []
+    query = "SELECT name, sql FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*' ORDER BY type, name"
+    try:
+        with closing(apsw.Connection(str(database_path), apsw.SQLITE_OPEN_READWRITE)) as connection:
+            connection.set_busy_timeout(10_000)
+            return list(connection.execute(query))
+    except (apsw.NotADBError, apsw.CorruptError):
+        return []
+    except apsw.Error as error:
+        raise StorageError(f"cannot read {database_path}: {error}") from error

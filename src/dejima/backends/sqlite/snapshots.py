@@ -1,6 +1,6 @@
 """Base snapshots of a SQLite database, for its mirror and for backups."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 
@@ -9,9 +9,9 @@ import apsw
 from dejima.backends.sqlite import triggers
 from dejima.backends.sqlite.connection import open_connection, open_writer
 from dejima.backends.sqlite.damage import check_structure
-from dejima.backends.sqlite.direct_changes import replace_views
 from dejima.backends.sqlite.store import SqliteStore
-from dejima.engine.copies.table_images import install_image
+from dejima.backends.sqlite.table_images import install_sqlite_image
+from dejima.engine.copies.table_images import decode_image
 from dejima.engine.interface import Commit, CommitStore
 from dejima.errors import StorageError
 
@@ -23,12 +23,9 @@ class _SnapshotStore(SqliteStore):
         if not commit.table_image:
             return super().apply_migration(commit, position, now)
         triggers.drop_copies(self._connection)
-        install_image(f"sqlite:///{self._connection.filename}", commit.table_image)
+        install_sqlite_image(Path(self._connection.filename), decode_image(commit.table_image))
         self._load_tables(self._connection)
         self.apply_commits([commit], position, now)
-
-    def replace_views(self, views: Mapping[str, list[str]]) -> None:
-        replace_views(Path(self._connection.filename), views)
 
 
 def copy_database(source: Path, destination: Path) -> None:

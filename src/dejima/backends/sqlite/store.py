@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from pathlib import Path
 from typing import Any
 from uuid import uuid4
 
@@ -12,6 +13,7 @@ from dejima.backends.sqlite import triggers
 from dejima.backends.sqlite.checkpoints import Checkpointer
 from dejima.backends.sqlite.connection import wait_while_busy
 from dejima.backends.sqlite.damage import is_corruption, mark_corrupt
+from dejima.backends.sqlite.definitions import SqliteDefinitionTracker
 from dejima.backends.sqlite.expiry import RowExpiry
 from dejima.backends.sqlite.indexes import run_migration
 from dejima.backends.sqlite.replay import Replayer
@@ -23,12 +25,13 @@ from dejima.config.model import Retention
 from dejima.engine.absent_members import ABSENT_MEMBER_TABLE
 from dejima.engine.commits.feed import add_feed_schema, encode_batch
 from dejima.engine.commits.metadata import FEED_SCHEMAS, INSTALLATION_ID, MIGRATION_RECORDS
+from dejima.engine.definitions import DefinitionTracker
 from dejima.engine.interface import Commit, Operations
 from dejima.engine.migrations.sources import check_sources
 from dejima.engine.migrations.steps import NewMigration
 from dejima.engine.refusals import MAX_RESULT_BYTES
 from dejima.errors import DejimaError, FormatVersionError, StorageError
-from dejima.sql.catalog import Table
+from dejima.sql.definitions import Table
 
 FORMAT_VERSION = 1
 _MAX_UNINDEXED_RESULT_BYTES = 16 * 1024
@@ -356,7 +359,13 @@ class SqliteStore:
         except apsw.Error as error:
             raise self._build_error("reading the SQLite database", error) from error
 
-    def list_view_definitions(self) -> dict[str, list[str]]:
+    def create_definition_tracker(self) -> DefinitionTracker:
+        return SqliteDefinitionTracker(Path(self._connection.filename), self.list_tables(), self._read_views)
+
+    def change_schema(self, change: Callable[[], None]) -> None:
+        change()
+
+    def _read_views(self) -> dict[str, list[str]]:
         try:
             return read_view_definitions(self._connection)
         except apsw.Error as error:

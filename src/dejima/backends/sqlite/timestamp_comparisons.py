@@ -4,6 +4,7 @@ The collation of a parameter does not leave an IN list, a scalar subquery or a d
 """
 
 from dejima.backends.sqlite.decimal_comparisons import list_operands
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.config.model import ColumnType
 from dejima.model.values import get_collation_name
 from dejima.sql.errors import StatementError
@@ -19,7 +20,7 @@ def rewrite_timestamp_comparisons(sql: str, collation: str = _COLLATION) -> str:
     if collation not in sql:
         return sql
     try:
-        tree = parse_sql(sql, "sqlite", keeps_text=True)
+        tree = parse_sql(sql, SQLITE_SYNTAX, keeps_text=True)
     except StatementError:  # Compiling the rule reports it.
         return sql
     spans, names = get_source_spans(tree), _find_timestamp_columns(tree, collation)

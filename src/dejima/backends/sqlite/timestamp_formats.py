@@ -10,7 +10,7 @@ from dejima.config.model import ColumnType
 from dejima.engine.backend import Backend
 from dejima.engine.interface import Commit
 from dejima.model.changes import Row
-from dejima.sql.catalog import Table
+from dejima.sql.definitions import Table
 from dejima.sql.text import quote_name
 
 if TYPE_CHECKING:
@@ -49,14 +49,6 @@ class TimestampFormat(NamedTuple):
 
 _CANONICAL_FORMAT = TimestampFormat("T", "+00:00")
 NATIVE_FORMAT = TimestampFormat(" ", "")
-
-
-def format_timestamps(row: Row | None, formats: dict[int, TimestampFormat]) -> Row | None:
-    """Return the canonical `row` with `formats` applied by column index."""
-    return row and tuple(
-        formats[index].format_value(value) if value and index in formats else value
-        for index, value in enumerate(row)
-    )
 
 
 class TimestampFormatTracker:
@@ -113,7 +105,7 @@ class TimestampFormatTracker:
         for view, index, columns in self._shared_columns:
             view.timestamp_formats.pop(index, None)
             if formats := {self._get_format(*column) for column in columns} - {_CANONICAL_FORMAT}:
-                view.timestamp_formats[index] = min(formats)
+                view.timestamp_formats[index] = min(formats).format_value
 
     def _get_format(self, table: str, column: str) -> TimestampFormat:
         """For a column without values, return the format in which the member most likely writes."""

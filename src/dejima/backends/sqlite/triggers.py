@@ -16,7 +16,9 @@ import apsw
 from dejima.backends.sqlite.index_statements import EXECUTE_FUNCTION, IndexStatement
 from dejima.backends.sqlite.rowids import rewrite_inserts
 from dejima.backends.sqlite.schema import StoredTable, list_virtual_tables
-from dejima.sql.catalog import Catalog, Trigger
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Trigger
 from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tokens import Tokens, fold_name, split_statements, split_words
 
@@ -90,7 +92,7 @@ class _TriggerParts(NamedTuple):
 
 
 def _split_trigger(trigger: Trigger) -> _TriggerParts:
-    tokens = Tokens(trigger.sql)
+    tokens = Tokens(trigger.sql, SQLITE_SYNTAX)
     table = tokens.find_token(0, "on") + 1
     body = tokens.find_token(table + 1, "begin")
     while tokens[body - 1] == ".":
@@ -115,7 +117,7 @@ def _build_trial_copy(
             f"{sql}; {IndexStatement(sql, table).build_recording()}; "
             if sql in index_statements
             else f"{sql}; "
-            for sql in split_statements(body, "sqlite")
+            for sql in split_statements(body, SQLITE_SYNTAX)
         )
     sql = f"{parts.header} WHEN {IS_CAPTURING_FUNCTION}() AND ({parts.condition}) BEGIN {body} END"
     return rewrite_inserts(sql, tables)
@@ -134,18 +136,18 @@ def _build_replay_copy(
 
 def _list_index_statements(virtual_tables: Collection[str], parts: _TriggerParts) -> list[str]:
     """A trigger whose statements depend on each other has none, so it cannot write a virtual table."""
-    if not virtual_tables or _DEPENDENCY_PATTERN.search(" ".join(split_words(parts.body, "sqlite"))):
+    if not virtual_tables or _DEPENDENCY_PATTERN.search(" ".join(split_words(parts.body, SQLITE_SYNTAX))):
         return []
-    statements = split_statements(parts.body, "sqlite")
+    statements = split_statements(parts.body, SQLITE_SYNTAX)
     statements = [
-        sql for sql in statements if any(word in virtual_tables for word in split_words(sql, "sqlite"))
+        sql for sql in statements if any(word in virtual_tables for word in split_words(sql, SQLITE_SYNTAX))
     ]
     return statements if all(_find_target(sql) in virtual_tables for sql in statements) else []
 
 
 def _find_target(sql: str) -> str:
     """Return the table that a statement of a trigger writes, or ""."""
-    tokens = Tokens(sql)
+    tokens = Tokens(sql, SQLITE_SYNTAX)
     if tokens[0] == "update":
         return tokens.get_name(3 if tokens[1] == "or" else 1)
     is_write = tokens[0] in ("insert", "replace", "delete")

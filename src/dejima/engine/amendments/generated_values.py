@@ -32,8 +32,7 @@ def overwrite_cells(cells: Iterable[tuple[SharedView, Row, int]], executor: SqlE
             if table not in images_by_table:
                 images_by_table[table] = _collect_images(executor, table, start)
             images, index = images_by_table[table], layout.columns.index(columns[0].name)
-            is_typed = backend.catalog.dialect == "postgres"
-            stored_sql = f"CAST(:value AS {columns[0].declared_type})" if is_typed else ":value"
+            stored_sql = backend.catalog.dialect.format_typed_value(":value", columns[0].declared_type)
             sql = f"SELECT {stored_sql}, {quote_names(layout.identity)} {clauses}"
             for row in executor.execute_rule(sql, parameters):
                 if old := images.get(row[1:]):

@@ -15,7 +15,8 @@ from dejima.engine.interface import Commit, CommittedChanges, Operations
 from dejima.engine.refusals import StepError
 from dejima.engine.waiting import yield_if_due
 from dejima.model.transactions import Status
-from dejima.sql.catalog import INDEX_STATEMENT_TABLE, NOTIFICATION_TABLE, Table
+from dejima.sql.catalog import INDEX_STATEMENT_TABLE, NOTIFICATION_TABLE
+from dejima.sql.definitions import Table
 
 MAX_ENTRY_BYTES = 64 * 2**20
 EXPIRED_ENTRY = msgpack.encode([])

@@ -2,16 +2,30 @@
 
 import secrets
 import time
+from typing import NamedTuple
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
-from dejima.backends.postgresql.pinned_url import ServerIdentity
 from dejima.engine.commits.metadata import INSTALLATION_ID, TIMELINES
 from dejima.engine.interface import CommitStore
 from dejima.engine.keys.key_changes import SupportsKeyHistory
 
 MAX_TIMELINE_COUNT = 1024
+
+
+class ServerIdentity(NamedTuple):
+    """A stored format. It outlasts a restart of the server, but not a failover."""
+
+    host: str
+    hostaddr: str
+    port: str
+    timeline: str = ""
+    """The server's own, which tells a promoted replica from its source behind one proxy. Empty if unknown."""
+
+    def has_address(self, address: "ServerIdentity") -> bool:
+        """An empty field of `address` stands for a default, and matches any value."""
+        return all(value in ("", own_value) for value, own_value in zip(address, self, strict=True))
 
 
 class TimelineHistory(Struct, frozen=True, array_like=True):
@@ -40,7 +54,7 @@ class TimelineHistory(Struct, frozen=True, array_like=True):
         return self.earlier_clock_offset
 
     server: ServerIdentity | None = None
-    """The PostgreSQL server on which the last timeline began."""
+    """The database server on which the last timeline began."""
     server_lineage: str = ""
     """Its physical copies have the same value, and a restored dump has another."""
     upgrade_position: int = -1

@@ -9,7 +9,6 @@ from dejima.engine.backend import Backend
 from dejima.engine.shares import SharedView
 from dejima.engine.waiting import yield_if_due
 from dejima.model.changes import Row
-from dejima.sql.catalog import format_parameter
 from dejima.sql.text import quote_name
 
 MIN_BATCH_KEY_COUNT = 8
@@ -55,7 +54,7 @@ class RowBatchReader:
         types = [view.plan.key_types.get(column, "") for column in key]
         keys = [
             [
-                format_parameter(f":{next(names)}", type_name, self._backend.catalog.dialect)
+                self._backend.catalog.dialect.format_key_value(f":{next(names)}", type_name)
                 for type_name in types
             ]
             for _ in range(_count_keys_per_query(view))

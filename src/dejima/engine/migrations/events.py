@@ -5,37 +5,34 @@ from contextlib import closing
 
 from msgspec import msgpack
 
-from dejima.backends.connect import get_dialect
 from dejima.engine.backend import Operation
 from dejima.engine.commits.feed import MAX_FEED_ROW_COUNT
 from dejima.engine.copies.read_snapshots import ReadSnapshot
+from dejima.engine.migrations.inspection import SchemaInspector
 from dejima.model.changes import Row
-from dejima.sql.catalog import Table
-from dejima.sql.text import quote_name, quote_table, quote_text
+from dejima.sql.definitions import Table
+from dejima.sql.dialect import Dialect
+from dejima.sql.text import quote_name
 
 MAX_COMPARED_ROW_COUNT = 250_000
 _MAX_COMPARED_BYTES = 64 << 20
 _MAX_EVENT_BYTES = 16 << 20
-_COLUMNS_SQL = {
-    "sqlite": "SELECT lower(name) FROM pragma_table_xinfo({name})",
-    "postgres": "SELECT attname::text FROM pg_attribute WHERE attrelid = to_regclass({quoted_name})",
-}
 
 _Images = dict[tuple[bytes, int], bytes]
 """Encoded rows by their encoded key, and the number of earlier rows with that key."""
 
 
-def list_events(database_url: str, script: str, tables: list[Table]) -> list[Operation]:
+def list_events(inspector: SchemaInspector, script: str, tables: list[Table]) -> list[Operation]:
     """Return the changes of `tables` with their new columns. One without images omits its table.
 
     The feed of an omitted table does not continue, so its consumers load it again.
     """
     events: list[Operation] = []
-    byte_count, dialect = 0, get_dialect(database_url)
+    byte_count, dialect = 0, inspector.dialect
     # The old rows come first, because the migration's locks would block their query.
-    with closing(ReadSnapshot(database_url, {})) as snapshot:
+    with closing(inspector.open_snapshot()) as snapshot:
         old_images = _read_tables(snapshot, dialect, tables)
-    with closing(ReadSnapshot(database_url, {}, script if tables else "")) as snapshot:
+    with closing(inspector.open_snapshot(script if tables else "")) as snapshot:
         new_images = _read_tables(snapshot, dialect, tables)
     for table, old, new in zip(tables, old_images, new_images, strict=True):
         if old is not None and new is not None:
@@ -58,14 +55,13 @@ def _decode_image(image: bytes | None) -> Row | None:
     return None if image is None else tuple(msgpack.decode(image))
 
 
-def _read_tables(snapshot: ReadSnapshot, dialect: str, tables: list[Table]) -> list[_Images | None]:
+def _read_tables(snapshot: ReadSnapshot, dialect: Dialect, tables: list[Table]) -> list[_Images | None]:
     """Return None for a table that is too large, or whose rows lack a column of the key."""
     results: list[_Images | None] = []
     remaining_bytes = _MAX_COMPARED_BYTES
     for table in tables:
-        sql_name, names = quote_table(table.name, dialect), [column.name for column in table.columns]
-        query = _COLUMNS_SQL[dialect].format(name=quote_text(table.name), quoted_name=quote_text(sql_name))
-        existing = {name for (name,) in snapshot.stream_rows(query)}
+        sql_name, names = dialect.quote_table(table.name), [column.name for column in table.columns]
+        existing = snapshot.connection.read_column_names(table.name)
         columns = ", ".join(quote_name(name) if name in existing else "NULL" for name in names)
         query = f"SELECT {columns} FROM {sql_name} LIMIT {MAX_COMPARED_ROW_COUNT + 1}"
         key_indexes = [names.index(name) for name in table.primary_key or names]

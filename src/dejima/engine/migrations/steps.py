@@ -12,7 +12,8 @@ from typing import NamedTuple
 
 from dejima.engine.interface import Commit
 from dejima.errors import DejimaError
-from dejima.sql.catalog import Catalog, Table
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Table
 
 CONFLICT_CAUSE = "a transaction has changed the unmanaged rows that the migration changes"
 MAX_ROW_COUNT = 1_000_000

@@ -11,7 +11,8 @@ from dejima.errors import ConfigurationError
 from dejima.sql.catalog import KEPT_REASON
 from dejima.sql.errors import StatementError
 from dejima.sql.parsing import parse_view
-from dejima.sql.tokens import fold_name, normalize_name, split_statements, split_tokens
+from dejima.sql.syntax import Syntax
+from dejima.sql.tokens import fold_name, normalize_name, split_statements
 from dejima.sql.tree import exp
 
 _SOURCE_PATTERN = re.compile(r"(?:source|SOURCE|%s:)\s*(\w+)")
@@ -20,7 +21,7 @@ _SOURCE_PATTERN = re.compile(r"(?:source|SOURCE|%s:)\s*(\w+)")
 class TableGraph(NamedTuple):
     """The ways in which an access to one table or view leads to another."""
 
-    dialect: str
+    dialect: Syntax
     tables: Collection[str]
     """Those that the peer could manage."""
     guarded_tables: Collection[str]
@@ -35,7 +36,7 @@ class TableGraph(NamedTuple):
 
 def select_managed_tables(config: PeerConfig, graph: TableGraph) -> dict[str, str]:
     """Return the managed tables, each with the reason. Raise `ConfigurationError` for an unknown name."""
-    normalize = fold_name if graph.dialect == "sqlite" else str
+    normalize = fold_name if graph.dialect.folds_quoted_names else str
     if config.managed_tables == "all":
         reasons = dict.fromkeys(graph.tables, 'managed_tables is "all"')
     else:
@@ -89,7 +90,7 @@ def list_view_queries(share: Share) -> list[str]:
     ]
 
 
-def _list_statements(share: Share, dialect: str) -> Iterator[str]:
+def _list_statements(share: Share, dialect: Syntax) -> Iterator[str]:
     """Yield SQL that names every relation which `share` names."""
     conditions = (f"SELECT {rule.when}" for rule in share.reject)
     for script in (*list_view_queries(share), share.on_insert, share.on_update, share.on_delete, *conditions):
@@ -97,13 +98,13 @@ def _list_statements(share: Share, dialect: str) -> Iterator[str]:
 
 
 @lru_cache(4096)  # Each change of the rules asks again for every view.
-def remove_column_names(sql: str, dialect: str) -> str:
+def remove_column_names(sql: str, dialect: Syntax) -> str:
     """Return `sql` without the names that it uses only for columns and aliases, if it can be parsed."""
     try:
         tree = parse_view(sql, dialect)
     except StatementError:
         return sql
-    tokens = split_tokens(sql, dialect)
+    tokens = dialect.split_tokens(sql)
     words = [normalize_name(token, dialect) for token in tokens]
     if "table" in words:  # The parser may read the command TABLE as an aliased column.
         return sql

@@ -121,7 +121,7 @@ class SqlExecutor:
     ) -> CompiledStatement:
         """A rule's analysis does not wait: the event loop must not see a closed SQLite adapter."""
         backend = self.backend
-        text = analyze(partial(remove_locking_clauses, dialect=backend.catalog.dialect), sql)
+        text = analyze(partial(remove_locking_clauses, syntax=backend.catalog.dialect), sql)
         prepared = analyze(prepare_sql, text)
         read_tables = (
             analyze(backend.list_read_tables, text) if isinstance(backend, ReportsReadTables) else ()

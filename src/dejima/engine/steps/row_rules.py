@@ -7,17 +7,15 @@ from typing import Any, NamedTuple
 
 from msgspec import structs
 
-from dejima.backends.sqlite.decimal_comparisons import rewrite_decimal_comparisons
-from dejima.backends.sqlite.timestamp_comparisons import rewrite_timestamp_comparisons
 from dejima.config.model import ColumnType, SharedTable
 from dejima.model.changes import Row
 from dejima.rules.putbacks.form import Parameter, Putback, RuleStatement
 from dejima.rules.rows import RowGetter, build_getter
+from dejima.sql.dialect import Dialect
 from dejima.sql.expressions.conversion import OPAQUE, TermConverter, TypedTerm
 from dejima.sql.expressions.operators import UndefinedResultError
 from dejima.sql.expressions.terms import Term, compile_term, find_columns
 from dejima.sql.parsing import parse_statement
-from dejima.sql.tokens import replace_parameters
 from dejima.sql.tree import exp
 
 _VALUE_TYPES = (ColumnType.INTEGER, ColumnType.TEXT, ColumnType.BOOLEAN)
@@ -28,7 +26,7 @@ class _PreparedStatement(RuleStatement, frozen=True, kw_only=True):
     get_values: RowGetter
     absent_row: Row
     names: tuple[str, ...] | None
-    """None if `sql` has SQLite's `?N` parameters, which need no dictionary."""
+    """None if `sql` has positional parameters, which need no dictionary."""
 
     def bind_parameters(self, old: Row | None, new: Row | None) -> Any:
         values = self.get_values((old or self.absent_row) + (new or self.absent_row))
@@ -43,16 +41,11 @@ class RejectCheck(NamedTuple):
 
 
 def _prepare_statement(
-    statement: RuleStatement, types: tuple[ColumnType, ...], dialect: str
+    statement: RuleStatement, types: tuple[ColumnType, ...], dialect: Dialect
 ) -> RuleStatement:
-    sql, names = statement.sql, tuple(parameter.name for parameter in statement.parameters)
+    parameter_types = {each.name: types[each.column_index] for each in statement.parameters}
+    sql, is_positional = dialect.prepare_rule(statement.sql, parameter_types)
     column_count = len(types)
-    if dialect == "sqlite":
-        decimals = [
-            each.name for each in statement.parameters if types[each.column_index] is ColumnType.DECIMAL
-        ]
-        sql = rewrite_decimal_comparisons(rewrite_timestamp_comparisons(sql), decimals)
-        sql = replace_parameters(sql, dialect, lambda name: f"?{names.index(name) + 1}")
     indexes = (each.column_index + column_count * each.is_new for each in statement.parameters)
     return _PreparedStatement(
         sql,
@@ -60,11 +53,11 @@ def _prepare_statement(
         statement.parameters,
         get_values=build_getter(range(2 * column_count), indexes),
         absent_row=(None,) * column_count,
-        names=None if dialect == "sqlite" else names,
+        names=None if is_positional else tuple(parameter_types),
     )
 
 
-def prepare_putback(putback: Putback, table: SharedTable, dialect: str) -> Putback:
+def prepare_putback(putback: Putback, table: SharedTable, dialect: Dialect) -> Putback:
     """Return an equivalent putback whose statements are cheapest to select and to bind."""
     prepare = partial(_prepare_statement, types=tuple(table.columns.values()), dialect=dialect)
     fields: dict[str, Any] = {
@@ -81,7 +74,7 @@ def prepare_putback(putback: Putback, table: SharedTable, dialect: str) -> Putba
 
 
 def compile_reject_checks(
-    putback: Putback, table: SharedTable, dialect: str, *, are_preconditions: bool
+    putback: Putback, table: SharedTable, dialect: Dialect, *, are_preconditions: bool
 ) -> tuple[RejectCheck, ...]:
     types = tuple(table.columns.values())
     return tuple(
@@ -93,7 +86,7 @@ def compile_reject_checks(
 
 @lru_cache(256)
 def _compile_reject_check(
-    statement: RuleStatement, message: str, types: tuple[ColumnType, ...], dialect: str
+    statement: RuleStatement, message: str, types: tuple[ColumnType, ...], dialect: Dialect
 ) -> RejectCheck:
     """Equal rules of different shares get one check, so that a step can recognize a repetition."""
     is_refuted = _compile_refutation(statement.sql, statement.parameters, types, dialect)
@@ -101,19 +94,19 @@ def _compile_reject_check(
 
 
 def _compile_refutation(
-    sql: str, parameters: tuple[Parameter, ...], types: tuple[ColumnType, ...], dialect: str
+    sql: str, parameters: tuple[Parameter, ...], types: tuple[ColumnType, ...], dialect: Dialect
 ) -> Callable[..., bool]:
     inputs: dict[str, TypedTerm] = {}
     for parameter in parameters:
         column_type = types[parameter.column_index]
         term: Term = ("parameter", parameter.column_index + len(types) * parameter.is_new)
         value_type = column_type.value if column_type in _VALUE_TYPES else OPAQUE
-        if column_type is ColumnType.DECIMAL and dialect == "postgres":
+        if column_type is ColumnType.DECIMAL and dialect.has_decimal_type:
             term, value_type = ("numeric", term), "numeric"
         inputs[parameter.name] = TypedTerm(term, value_type)
 
     def resolve_input(node: exp.Expr) -> TypedTerm | None:
-        if dialect == "postgres" and isinstance(node, exp.Cast):
+        if dialect.has_typed_casts and isinstance(node, exp.Cast):
             node = node.this  # The innermost cast of a parameter states its shared type.
         return inputs[node.name] if isinstance(node, exp.Placeholder) else None
 

@@ -29,7 +29,6 @@ from dejima.rules.rows import are_identical, build_getter
 from dejima.rules.views.clock import is_clock_text
 from dejima.rules.views.images import Branch, JoinedTable
 from dejima.rules.views.plan import Dependency
-from dejima.sql.catalog import format_parameter
 from dejima.sql.text import quote_name
 
 _MAX_UNINTERRUPTED_COUNT = 1000
@@ -65,7 +64,7 @@ class KeyFinder:
         types = {column.name: column.declared_type for column in catalog.tables[dependency.table].columns}
         self.key_query = dependency.key_query + "".join(
             f" AND {dependency.alias}.{quote_name(name)} {operator} "
-            + format_parameter(f":r{n}", types.get(name, ""), catalog.dialect)
+            + catalog.dialect.format_key_value(f":r{n}", types.get(name, ""))
             for n, name in enumerate(identity)
         )
 

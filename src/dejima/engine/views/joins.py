@@ -17,7 +17,7 @@ from dejima.engine.waiting import yield_if_due
 from dejima.model.changes import Row
 from dejima.rules.rows import are_identical, build_getter
 from dejima.rules.views.images import Branch, Guard, includes_unique_key
-from dejima.sql.text import quote_name, quote_names, quote_table
+from dejima.sql.text import quote_name, quote_names
 
 _STATES = _BEFORE, _AFTER = 0, 1
 _RowPair = tuple[Row | None, Row | None]
@@ -69,7 +69,7 @@ class _Lookup:
         self.parameter_names = [f"k{index}" for index in range(len(columns))]
         conditions = [f"{quote_name(name)} = :k{index}" for index, name in enumerate(columns)]
         self.sql = (
-            f"SELECT {quote_names(target.columns)} FROM {quote_table(target.table, catalog.dialect)} "
+            f"SELECT {quote_names(target.columns)} FROM {catalog.dialect.quote_table(target.table)} "
             f"WHERE {' AND '.join(conditions + [f'({sql})' for sql in target.filters])}"
         )
 

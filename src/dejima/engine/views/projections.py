@@ -58,7 +58,7 @@ class ImageCompiler:
         names: dict[str, Any] = {}
         table = view.shared_table
         variables = {name: f"v{index}" for index, name in enumerate(table.columns)}
-        canonicalizer = RowCanonicalizer(table.columns, self._backend.catalog.dialect)
+        canonicalizer = RowCanonicalizer(table.columns, self._backend.catalog.dialect.numeric_text_types)
         lines, checks, values = [], [], []
         for index, ((name, variable), output) in enumerate(
             zip(variables.items(), branch.outputs, strict=True)

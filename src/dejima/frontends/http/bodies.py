@@ -16,6 +16,7 @@ from typing import Annotated, Any, Literal, TypeVar
 import msgspec
 from msgspec import Meta, Struct
 
+from dejima.config.model import ColumnType
 from dejima.engine.copies.comparison import TableReport
 from dejima.frontends import limits
 from dejima.frontends.context import InvalidRequestError
@@ -30,6 +31,7 @@ from dejima.model.transactions import (
     TransactionRequest,
 )
 from dejima.model.values import decode_tagged_value
+from dejima.sql.dialect import Dialect
 from dejima.sql.errors import StatementError
 from dejima.sql.lists import expand_list_parameters, get_list_name
 from dejima.sql.tokens import replace_parameters
@@ -116,7 +118,7 @@ encode_json = msgspec.json.Encoder().encode
 
 
 def decode_transaction(
-    body: bytes, idempotency_key: str | None, dialect: str
+    body: bytes, idempotency_key: str | None, dialect: Dialect
 ) -> tuple[TransactionRequest, list[ParameterTypes]]:
     """Return the request, and for each statement the types that depend on a SQLite schema."""
     transaction, statements, types = _decode_body(_transaction_decoder, body), [], []
@@ -129,7 +131,7 @@ def decode_transaction(
     return TransactionRequest(statements, idempotency_key, transaction.timeout_ms / 1000), types
 
 
-def decode_query(body: bytes, dialect: str) -> tuple[Statement, ParameterTypes, float]:
+def decode_query(body: bytes, dialect: Dialect) -> tuple[Statement, ParameterTypes, float]:
     """Return the statement, the types that depend on a SQLite schema, and the timeout in seconds."""
     query = _decode_body(_query_decoder, body)
     statement = Statement(query.sql, query.parameters)
@@ -189,7 +191,7 @@ def _decode_body(decoder: msgspec.json.Decoder[T], body: bytes) -> T:
         raise InvalidRequestError("malformed_request", f"invalid request body: {error}") from None
 
 
-def _decode_parameters(statement: Statement, types: ParameterTypes, dialect: str) -> ParameterTypes:
+def _decode_parameters(statement: Statement, types: ParameterTypes, dialect: Dialect) -> ParameterTypes:
     """Replace the parameters of `statement` with the values to bind. Return the types that SQLite needs."""
     parameters = statement.parameters
     array_names = {name for name in types if type(parameters.get(name)) is list}
@@ -215,13 +217,17 @@ def _decode_parameters(statement: Statement, types: ParameterTypes, dialect: str
     types = {
         name: types[owner] for name, owner in owners.items() if owner in types and name not in array_names
     }
-    if dialect == "sqlite":
+    if not dialect.has_decimal_type:
         return types
-    # PostgreSQL infers the type of a string from its context, but compares two parameters as text.
+    # The server infers the type of a string from its context, but compares two parameters as text.
     statement.sql = replace_parameters(
         statement.sql,
         dialect,
-        lambda name: f" CAST(:{name} AS numeric)" if types.get(name) == "decimal" else f":{name}",
+        lambda name: (
+            " " + dialect.format_shared_value(f":{name}", ColumnType.DECIMAL)
+            if types.get(name) == "decimal"
+            else f":{name}"
+        ),
     )
     return {}
 

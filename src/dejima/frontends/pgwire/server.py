@@ -47,7 +47,7 @@ class SqlServer:
             return
         await self._relay_context.service.wait_until_current()
         credentials = await self._authenticate_client(connection, startup)
-        if self._context.dialect == "sqlite":
+        if not self._context.system.has_session_relay:
             await self._emulate_session(connection, _get_startup_settings(startup.params))
         else:
             await self._relay_session(connection, _get_startup_settings(startup.params), credentials)
@@ -127,7 +127,7 @@ class SqlServer:
                 messages.NegotiateProtocolVersion(PROTOCOL_VERSION, extensions).to_wire()
             )
         user, peer = startup.params.get("user", ""), self._context.service.name
-        is_role = user != USER_NAME and self._context.dialect != "sqlite"
+        is_role = user != USER_NAME and self._context.system.has_session_relay
         secret = await (_read_password(connection) if is_role else self._verify_token(connection))
         if user != USER_NAME and not is_role:
             raise FatalError(errors.INVALID_AUTHORIZATION, f"unknown user {user!r}; expected {USER_NAME!r}")

@@ -7,13 +7,14 @@ from msgspec import Struct
 
 from dejima.backends.postgresql.sessions.encodings import encode_losslessly
 from dejima.backends.postgresql.sessions.guard import build_unsupported_error
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.frontends import limits
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.connection import SqlConnection
 from dejima.frontends.pgwire.errors import FatalError
 from dejima.frontends.postgresql_relay.values import UNKNOWN_FORMAT
 from dejima.sql import wire
-from dejima.sql.tokens import fold_name, is_blank, split_tokens
+from dejima.sql.tokens import fold_name, is_blank
 
 MAX_NAME_BYTES = 63
 """The server ignores the rest of the name of a statement or a portal."""
@@ -189,7 +190,7 @@ def split_query(command: Command, codec: str) -> list[Command]:
     start = end = depth = 0
     is_empty, word = True, ""
     is_definition = is_in_body = False
-    for token in split_tokens(script, "postgres"):
+    for token in POSTGRESQL_SYNTAX.split_tokens(script):
         end += len(token)
         depth += (token == "(") - (token == ")")
         if not is_blank(token):

@@ -10,6 +10,7 @@ from typing import Any
 
 from psycopg.postgres import types
 
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.frontends.pgwire.errors import check_outcome
 from dejima.frontends.postgresql_relay.channel import Channel
 from dejima.frontends.postgresql_relay.commands import get_result_formats, unpack_type_oids
@@ -21,7 +22,7 @@ from dejima.frontends.postgresql_relay.values import ENCODABLE_OIDS, ValueDecode
 from dejima.model.transactions import Statement, Status, TransactionRequest
 from dejima.runtime.service import SessionService
 from dejima.sql import wire
-from dejima.sql.tokens import is_parameter, split_tokens
+from dejima.sql.tokens import is_parameter
 
 TIMEOUT_SECONDS = 30.0
 
@@ -99,7 +100,7 @@ class HotRowWriter:
         values = ValueDecoder(frozenset(), "utf-8").decode_arguments(
             execution.command.arguments or b"", type_oids
         )
-        tokens, parameters = split_tokens(execution.statement.query, "postgres"), dict[str, Any]()
+        tokens, parameters = POSTGRESQL_SYNTAX.split_tokens(execution.statement.query), dict[str, Any]()
         if any(map(is_parameter, tokens)) or not all(isinstance(value, int | str) for value in values):
             return None
         for index, token in enumerate(tokens):

@@ -10,6 +10,7 @@ from dejima.backends.postgresql.sessions.database import SessionDatabase
 from dejima.backends.postgresql.sessions.ddl import replace_clock_defaults
 from dejima.backends.postgresql.sessions.guard import build_unsupported_error
 from dejima.backends.postgresql.sessions.statements import SessionStatement
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.engine.backend import Operation
 from dejima.engine.migrations.steps import MAX_REPEATABLE_ROWS_LENGTH
 from dejima.frontends import limits
@@ -127,7 +128,7 @@ class Migration:
             )
 
     async def _is_repeatable(self, sql: str) -> bool:
-        tokens = Tokens(replace_clock_defaults(sql, "NULL"), "postgres")
+        tokens = Tokens(replace_clock_defaults(sql, "NULL"), POSTGRESQL_SYNTAX)
         query, names = recording.IMMUTABLE_FUNCTIONS_SQL.format("$1"), json.dumps(list_called_names(tokens))
         rows = await self._channel.run_calls(self._backend.build_call(query, names))
         return is_repeatable(tokens, {recording.decode_text(name) for (name,) in rows})

@@ -7,6 +7,7 @@ from functools import lru_cache
 from typing import TYPE_CHECKING, cast
 
 from dejima.backends.sqlite.arithmetic import OPERAND_FUNCTION, QUOTIENT_FUNCTION
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.interface import Reader
 from dejima.frontends.sqlite_sessions.inference import (
     CACHED_STATEMENT_COUNT,
@@ -44,7 +45,7 @@ _FUNCTION_TYPES = FUNCTION_TYPES | {"unixepoch": "bigint"}
 
 def may_need_rewrite(reader: Reader, sql: str) -> bool:
     """Return whether `sql` names a date or a time, or casts to NUMERIC. This is far faster than parsing."""
-    words = set(split_words(sql, "sqlite"))
+    words = set(split_words(sql, SQLITE_SYNTAX))
     names = cast("SqliteReader", reader).temporal_names
     return bool(words & _CLOCK_WORDS or words & names or _NUMERIC_CAST_PATTERN.search(sql))
 
@@ -77,7 +78,7 @@ def _rewrite_operators(
     checks_only_quotients: bool,
 ) -> str:
     with suppress(StatementError, RecursionError):
-        tree = parse_sql(sql, "sqlite", keeps_text=True)
+        tree = parse_sql(sql, SQLITE_SYNTAX, keeps_text=True)
         spans = get_source_spans(tree)
         for node in tree.find_all(*_OPERATORS):  # `translate_calls` copies nodes, with their `meta`.
             if not _is_in_conflict_target(node):  # That must equal the expression of its index.
@@ -85,7 +86,7 @@ def _rewrite_operators(
                 node.meta[_RIGHT_START] = _find_start(node.expression, spans)
                 node.meta[_QUOTIENT_SPAN] = _find_quotient_span(node, spans)
         output_spans = _list_unnamed_outputs(tree, spans)
-        translate_calls(tree, "sqlite")
+        translate_calls(tree, SQLITE_SYNTAX)
         resolver, insertions = TypeResolver(tables, function_types=_FUNCTION_TYPES), list[tuple[int, str]]()
         has_numeric_cast = _NUMERIC_CAST_PATTERN.search(sql)
         for node in () if checks_only_quotients else tree.find_all(*_OPERATORS):

@@ -7,6 +7,7 @@ from functools import lru_cache
 from typing import TYPE_CHECKING, cast
 
 from dejima.backends.sqlite.arithmetic import ROUND_DECIMAL_FUNCTION, ROUND_FLOAT_FUNCTION
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.interface import Reader
 from dejima.frontends.sqlite_sessions.inference import (
     CACHED_STATEMENT_COUNT,
@@ -33,7 +34,9 @@ _CHILD_SPANS = "child_spans"
 def may_compute_fraction(reader: Reader, sql: str) -> bool:
     """Return whether `sql` has a fractional literal, cast or column. This is far faster than parsing."""
     names = cast("SqliteReader", reader).fractional_names
-    return bool(_FRACTION_PATTERN.search(sql) or (names and names.intersection(split_words(sql, "sqlite"))))
+    return bool(
+        _FRACTION_PATTERN.search(sql) or (names and names.intersection(split_words(sql, SQLITE_SYNTAX)))
+    )
 
 
 def round_assignments(reader: Reader, sql: str, parameter_types: ParameterTypes) -> str:
@@ -45,7 +48,7 @@ def round_assignments(reader: Reader, sql: str, parameter_types: ParameterTypes)
 @lru_cache(CACHED_STATEMENT_COUNT)
 def _insert_calls(sql: str, tables: tuple[Relation, ...], parameter_types: ParameterTypes) -> str:
     with suppress(StatementError, RecursionError):
-        tree = parse_sql(sql, "sqlite", keeps_text=True)
+        tree = parse_sql(sql, SQLITE_SYNTAX, keeps_text=True)
         if not isinstance(tree, exp.Insert | exp.Update):
             return sql
         spans = get_source_spans(tree)
@@ -54,7 +57,7 @@ def _insert_calls(sql: str, tables: tuple[Relation, ...], parameter_types: Param
             parent.meta[_CHILD_SPANS] = {
                 (child.arg_key, child.index): spans.get(id(child)) for child in parent.iter_expressions()
             }
-        translate_calls(tree, "sqlite")
+        translate_calls(tree, SQLITE_SYNTAX)
         _mark_decimals(tree)
         target = fold_name(get_target(tree).name)
         types = {

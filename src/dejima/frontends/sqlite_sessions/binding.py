@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from dejima.backends.sqlite.collations import TIME_COLLATION, UUID_COLLATION
 from dejima.backends.sqlite.spellings import REFUSAL_FUNCTION, ColumnName, get_canonical_text
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.backends.sqlite.timestamp_comparisons import rewrite_timestamp_comparisons
 from dejima.backends.sqlite.timestamp_formats import NATIVE_FORMAT, TimestampFormat
 from dejima.config.model import ColumnType
@@ -161,7 +162,7 @@ class ParameterBinder(Struct, frozen=True):
             for use in self.uses.get(name, ())
             if use.type_name == "uuid" or not use.columns
         ]
-        words = set(split_words(statement.sql, "sqlite"))
+        words = set(split_words(statement.sql, SQLITE_SYNTAX))
         named_columns = resolver.list_columns("uuid", words)
         is_sorted = not self.description.sort_types.isdisjoint(("uuid", None))
         if is_sorted:
@@ -265,7 +266,7 @@ class ParameterBinder(Struct, frozen=True):
         if any(text != f":{name}" for name in texts for text in texts[name]):
             remaining = {name: iter(each) for name, each in texts.items()}
             sql = replace_parameters(
-                sql, "sqlite", lambda name: next(remaining.get(name, iter(())), f":{name}")
+                sql, SQLITE_SYNTAX, lambda name: next(remaining.get(name, iter(())), f":{name}")
             )
             sql = _replace_list_equalities(sql) if resolved else sql
             for collation in sorted(collations):
@@ -275,7 +276,7 @@ class ParameterBinder(Struct, frozen=True):
 
 def _replace_list_equalities(sql: str) -> str:
     """Return `sql` with IN in place of each `=` that precedes a list of UUID spellings."""
-    tokens, pieces, offset = Tokens(sql), [], 0
+    tokens, pieces, offset = Tokens(sql, SQLITE_SYNTAX), [], 0
     for index, (text, start, end) in enumerate(tokens.items):
         if text == "=" and tokens[index + 1] == "(" and _FIRST_SPELLING_PATTERN.fullmatch(tokens[index + 2]):
             pieces += [sql[offset:start].removesuffix("="), " IN "]
@@ -299,7 +300,7 @@ def create_binder(
         return f":{names[-1]}"
 
     description = describe_statement(reader, sql, parameter_types)
-    split_sql = replace_parameters(sql, "sqlite", rename_use)
+    split_sql = replace_parameters(sql, SQLITE_SYNTAX, rename_use)
     split_types = tuple((each, kind) for name, kind in parameter_types for each in use_names.get(name, ()))
     split = description if split_sql == sql else describe_statement(reader, split_sql, split_types)
     sqlite_reader = cast("SqliteReader", reader)

@@ -3,6 +3,7 @@
 from contextlib import suppress
 from itertools import takewhile
 
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.sql.errors import StatementError
 from dejima.sql.parsing import parse_sql
 from dejima.sql.tokens import Tokens
@@ -17,7 +18,7 @@ CONDITION_NODES = (exp.Predicate, exp.Exists, exp.And, exp.Or, exp.Not, exp.Bool
 
 def find_boolean_columns(sql: str) -> list[int]:
     """Return their indexes. Those after `*` are negative, as they count from the last column."""
-    tokens = Tokens(sql)
+    tokens = Tokens(sql, SQLITE_SYNTAX)
     start = tokens.find_token(0, "returning")
     if tokens[start] != "returning":
         start = tokens.find_token(0, "select", "into", "update", "delete")
@@ -26,7 +27,7 @@ def find_boolean_columns(sql: str) -> list[int]:
     output_tokens = tokens.items[start : tokens.find_token(start, "from", "where")]
     if any(token.text in CONDITION_TOKENS for token in output_tokens):  # Parsing takes longer than a query.
         with suppress(StatementError, RecursionError):
-            statement = parse_sql(sql, "sqlite")
+            statement = parse_sql(sql, SQLITE_SYNTAX)
             return sorted(_find_condition_indexes(statement.args.get("returning") or statement))
     return []
 

@@ -6,6 +6,8 @@ from typing import TYPE_CHECKING, cast
 
 from msgspec import Struct
 
+from dejima.backends.sqlite.dialect import SQLITE_DIALECT
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.interface import Reader
 from dejima.frontends.sqlite_sessions.type_resolver import (
     TYPE_PRESERVING_NODES,
@@ -96,7 +98,7 @@ def list_relations(reader: Reader, sql: str) -> tuple[Relation, ...]:
 
 def find_nested_conditions(reader: Reader, sql: str) -> list[int]:
     """Return the `condition_indexes` of `sql`, which is parsed only if it has a form that can nest one."""
-    words = split_words(sql, "sqlite")
+    words = split_words(sql, SQLITE_SYNTAX)
     nesting_words = {
         "case",
         "coalesce",
@@ -120,13 +122,13 @@ def _read_columns(reader: Reader, sql: str) -> Columns:
 def _list_table_queries(sql: str) -> list[tuple[str, str]]:
     """Return the name of each table that `sql` uses, with a query for its columns."""
     with suppress(StatementError, RecursionError):
-        catalog = Catalog("sqlite", {})
+        catalog = Catalog(SQLITE_DIALECT, {})
         return [
             (
                 get_table_name(table, catalog),
                 f"SELECT * FROM {'.'.join(part.sql('sqlite') for part in table.parts)}",
             )
-            for table in parse_sql(sql, "sqlite").find_all(exp.Table)
+            for table in parse_sql(sql, SQLITE_SYNTAX).find_all(exp.Table)
         ]
     return []
 
@@ -138,8 +140,8 @@ def _infer_types(
     column_types = [declared_type for _, declared_type in columns]
     description = Description({}, [name for name, _ in columns], [])
     with suppress(StatementError, RecursionError):  # A driver can exchange any value as text.
-        statement = parse_sql(sql, "sqlite")
-        translate_calls(statement, "sqlite")
+        statement = parse_sql(sql, SQLITE_SYNTAX)
+        translate_calls(statement, SQLITE_SYNTAX)
         resolver, context_resolver = TypeResolver(tables, parameter_types), TypeResolver(tables)
         typed_names = dict(parameter_types)
         for placeholder in statement.find_all(exp.Placeholder):

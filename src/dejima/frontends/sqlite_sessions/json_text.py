@@ -3,6 +3,7 @@
 from contextlib import suppress
 from functools import lru_cache
 
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.interface import Reader
 from dejima.frontends.sqlite_sessions.inference import CACHED_STATEMENT_COUNT, MAX_CACHED_SQL_LENGTH
 from dejima.frontends.sqlite_sessions.type_resolver import find_predicate
@@ -25,7 +26,7 @@ def rewrite_json_comparisons(_: Reader, sql: str, name: str) -> str:
 @lru_cache(CACHED_STATEMENT_COUNT)
 def _convert_operands(sql: str, name: str) -> str:
     with suppress(StatementError, RecursionError):
-        tree = parse_sql(sql, "sqlite", keeps_text=True)
+        tree = parse_sql(sql, SQLITE_SYNTAX, keeps_text=True)
         spans = get_source_spans(tree)
         operand_spans = [
             _find_operand_span(each, spans)
@@ -37,7 +38,9 @@ def _convert_operands(sql: str, name: str) -> str:
         text, previous_start = spans.text, len(spans.text)
         for start, end in sorted(filter(None, operand_spans), reverse=True):
             operand = text[start:end]
-            tokens = Tokens(operand).items[-5:-2]  # The operator precedes a path of one token and the end.
+            tokens = Tokens(operand, SQLITE_SYNTAX).items[
+                -5:-2
+            ]  # The operator precedes a path of one token and the end.
             if end > previous_start or [token.text for token in tokens] != ["-", ">", ">"]:
                 return ""
             json_sql = operand[: tokens[-1].start] + operand[tokens[-1].end :]

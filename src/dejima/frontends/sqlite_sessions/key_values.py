@@ -4,8 +4,10 @@ from contextlib import suppress
 from functools import lru_cache
 from typing import Any, NamedTuple
 
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.model.transactions import Statement
-from dejima.sql.catalog import Catalog, Table
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Table
 from dejima.sql.errors import StatementError
 from dejima.sql.parsing import parse_sql
 from dejima.sql.tokens import fold_name
@@ -56,7 +58,7 @@ def list_inserted_rows(statement: Statement, parameter_name: str, table: Table) 
 def _parse_inserted_rows(sql: str) -> tuple[list[str], dict[str, list[list[exp.Expr]]]]:
     """Return the column list of an INSERT with VALUES, and the rows of each parameter."""
     with suppress(StatementError, RecursionError):
-        tree = parse_sql(sql, "sqlite")
+        tree = parse_sql(sql, SQLITE_SYNTAX)
         if isinstance(tree, exp.Insert) and isinstance(tree.expression, exp.Values):
             alias = tree.this.args.get("alias")
             columns = alias.columns if alias else tree.this.expressions

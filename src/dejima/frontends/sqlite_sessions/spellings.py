@@ -21,6 +21,7 @@ from dejima.backends.sqlite.spellings import (
     list_spellings,
     scan_column,
 )
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.config.model import ColumnType
 from dejima.engine.interface import Reader
 from dejima.engine.refusals import StepError
@@ -65,7 +66,7 @@ class UncommittedSpellings:
     def collect_words(self) -> set[str]:
         """Return the words of the recorded statements."""
         while self._unsplit_sql:
-            self._words.update(split_words(self._unsplit_sql.pop(), "sqlite"))
+            self._words.update(split_words(self._unsplit_sql.pop(), SQLITE_SYNTAX))
         return self._words
 
     def record_statement(self, statement: Statement) -> None:
@@ -87,7 +88,7 @@ class UncommittedSpellings:
 
 
 def _is_upsert(sql: str) -> bool:
-    return not _UPSERT_PHRASES.isdisjoint(pairwise(split_words(sql, "sqlite")))
+    return not _UPSERT_PHRASES.isdisjoint(pairwise(split_words(sql, SQLITE_SYNTAX)))
 
 
 class SpellingResolver:
@@ -144,7 +145,7 @@ class SpellingResolver:
         """The uncommitted writes or their triggers may compute text, or copy it from an unmanaged table."""
         words, catalog = self._uncommitted.collect_words(), self._reader.catalog
         triggers = (each for name in words & catalog.tables.keys() for each in catalog.tables[name].triggers)
-        words = words.union(*(split_words(each.sql, "sqlite") for each in triggers))
+        words = words.union(*(split_words(each.sql, SQLITE_SYNTAX) for each in triggers))
         return bool(words & _TEXT_WORDS or words & catalog.unmanaged_tables)
 
     @cached_property
@@ -277,7 +278,7 @@ class SpellingResolver:
             found[value] = found[value] or {
                 text
                 for text, sql in self._uncommitted.returned_texts.get(value, ())
-                if set() < self._reader.catalog.tables.keys() & split_words(sql, "sqlite") <= tables
+                if set() < self._reader.catalog.tables.keys() & split_words(sql, SQLITE_SYNTAX) <= tables
             }
         return found
 

@@ -8,6 +8,7 @@ import re
 
 from msgspec import Struct
 
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.errors import SqlError
 from dejima.frontends.sqlite_sessions.binding import convert_numeric
@@ -20,7 +21,7 @@ from dejima.frontends.sqlite_sessions.values import (
     decode_value,
 )
 from dejima.sql.locking import list_locking_clauses
-from dejima.sql.tokens import Tokens, split_tokens
+from dejima.sql.tokens import Tokens
 
 MAX_PARAMETER_COUNT = 65_535
 
@@ -85,7 +86,7 @@ class Translation(Struct):
 def split_statements(script: str) -> list[str]:
     """Return the non-empty statements of `script`, without comments."""
     statements: list[list[str]] = [[]]
-    for token in split_tokens(script, "sqlite"):
+    for token in SQLITE_SYNTAX.split_tokens(script):
         if token.startswith("/*") and not token[2:].endswith("*/"):
             raise SqlError(errors.SYNTAX_ERROR, "unterminated comment")
         if token == ";":
@@ -104,7 +105,7 @@ def get_copy_name(index: int) -> str:
 
 
 def translate_statement(sql: str, copied_indexes: frozenset[int] = frozenset()) -> Translation:
-    tokens = Tokens(sql := _rewrite_sorted_insert(sql))
+    tokens = Tokens(sql := _rewrite_sorted_insert(sql), SQLITE_SYNTAX)
     keyword_index = (
         tokens.find_token(0, "select", "values", "into", "update", "delete") if tokens[0] == "with" else 0
     )

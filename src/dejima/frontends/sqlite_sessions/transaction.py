@@ -15,6 +15,7 @@ from typing import Any, NamedTuple, TypeVar
 from msgspec import Struct, msgpack
 from pygwire.constants import TransactionStatus
 
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.interface import Reader
 from dejima.frontends import limits
 from dejima.frontends.context import ApiContext
@@ -152,7 +153,7 @@ class TransactionManager:
         if execution.is_write:
             self.spellings.record_statement(execution.statement)
         if not self._has_table_read and not self._has_write:
-            self._has_table_read = "from" in split_words(execution.statement.sql, "sqlite")
+            self._has_table_read = "from" in split_words(execution.statement.sql, SQLITE_SYNTAX)
         is_writable_block = self.status is not TransactionStatus.IDLE and self._may_write_later()
         self._takes_locks |= execution.is_write or is_writable_block or self._locks_reads()
         execution.timeout_seconds = self._get_timeout_seconds()

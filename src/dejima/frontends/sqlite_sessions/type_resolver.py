@@ -6,8 +6,11 @@ from functools import cached_property
 from itertools import chain
 from typing import NamedTuple
 
+from dejima.backends.sqlite.dialect import SQLITE_DIALECT
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.frontends.sqlite_sessions.conditions import CONDITION_NODES
-from dejima.sql.catalog import Catalog, Column, Table
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Column, Table
 from dejima.sql.errors import StatementError
 from dejima.sql.names import NameResolver, Reference
 from dejima.sql.parsing import parse_sql
@@ -83,12 +86,12 @@ class TypeResolver:
         self._views: dict[str, exp.Expr] = {}
         self._parameter_types = dict(parameter_types)
         self._implicit_columns: dict[str, list[str]] = {}
-        catalog = Catalog("sqlite", {})
+        catalog = Catalog(SQLITE_DIALECT, {})
         for table, columns, view_sql, generated_names in tables:
             if view_sql:
                 with suppress(StatementError):
-                    self._views[table] = parse_sql(view_sql, "sqlite")
-                    translate_calls(self._views[table], "sqlite")
+                    self._views[table] = parse_sql(view_sql, SQLITE_SYNTAX)
+                    translate_calls(self._views[table], SQLITE_SYNTAX)
             definitions = (Column(fold_name(name), declared_type or "") for name, declared_type in columns)
             catalog.tables[table] = Table(table, tuple(definitions), ())
             self._implicit_columns[table] = [
@@ -156,11 +159,11 @@ class TypeResolver:
             )
         for division in reversed(list(copy.find_all(exp.Div))):  # With NULL, sqlglot would make it a float.
             division.replace(exp.Mul(this=division.this, expression=division.expression))
-        type_name = infer_type_name(copy, "sqlite")
+        type_name = infer_type_name(copy, SQLITE_SYNTAX)
         if type_name == "BOOLEAN" and copy.find(*_ARITHMETIC_NODES):
             while term := copy.find(*_ARITHMETIC_NODES):  # sqlglot gives a sum of booleans their type.
                 term.replace(exp.cast(exp.null(), "BIGINT"))
-            type_name = infer_type_name(copy, "sqlite")
+            type_name = infer_type_name(copy, SQLITE_SYNTAX)
         return COLUMN_TYPES.get(type_name)
 
     def get_expected_type(self, node: exp.Expr) -> str | None:

@@ -3,7 +3,8 @@
 from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
-from dejima.sql.text import quote_name, quote_names, quote_table
+from dejima.sql.syntax import Syntax
+from dejima.sql.text import quote_name, quote_names
 
 
 class Candidate(NamedTuple):
@@ -12,9 +13,9 @@ class Candidate(NamedTuple):
     table: str
     columns: tuple[str, ...]
 
-    def build_sql(self, dialect: str, name: str = "") -> str:
+    def build_sql(self, dialect: Syntax, name: str = "") -> str:
         name = quote_name(name or f"{self.table.split('.')[-1]}_by_{'_'.join(self.columns)}")
-        return f"CREATE INDEX {name} ON {quote_table(self.table, dialect)} ({quote_names(self.columns)});"
+        return f"CREATE INDEX {name} ON {dialect.quote_table(self.table)} ({quote_names(self.columns)});"
 
 
 class Plan(NamedTuple):

@@ -6,6 +6,7 @@ from typing import Any
 
 from dejima.backends.postgresql.connection import Connection
 from dejima.backends.postgresql.statements import build_query
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.proofs.plans.interface import Candidate, Plan, name_candidates
 
 _DISABLED_METHODS = ("seqscan", "bitmapscan", "hashjoin", "mergejoin", "material")
@@ -47,7 +48,7 @@ class PostgresqlPlanner:
             "SET TRANSACTION READ WRITE;",
             "SET LOCAL plan_cache_mode = force_generic_plan; SET LOCAL jit = off;",
             *(f"SET LOCAL enable_{method} = off;" for method in _DISABLED_METHODS),
-            *(candidate.build_sql("postgres", name) for name, candidate in candidates.items()),
+            *(candidate.build_sql(POSTGRESQL_SYNTAX, name) for name, candidate in candidates.items()),
             _LARGE_TABLES_SQL,
             f"PREPARE dejima_explained AS {query.sql}",
         ]

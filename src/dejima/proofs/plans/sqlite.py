@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 import apsw
 
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.proofs.plans.interface import Candidate, Plan, name_candidates
 from dejima.sql.locking import remove_locking_clauses
 from dejima.sql.parsing import parse_statement
@@ -28,7 +29,7 @@ class SqlitePlanner:
 
     def explain_statement(self, sql: str, candidates: Sequence[Candidate] = ()) -> Plan:
         by_name = name_candidates(candidates)
-        details = self._fetch_details(remove_locking_clauses(sql, "sqlite"), by_name)
+        details = self._fetch_details(remove_locking_clauses(sql, SQLITE_SYNTAX), by_name)
         subqueries = {match[1] for match in map(_SUBQUERY_PATTERN.fullmatch, details) if match}
         plan = Plan([], {})
         for access in filter(None, map(_ACCESS_PATTERN.fullmatch, details)):
@@ -46,7 +47,7 @@ class SqlitePlanner:
         connection.execute("BEGIN")
         try:
             for name, candidate in candidates.items():
-                connection.execute(candidate.build_sql("sqlite", name))
+                connection.execute(candidate.build_sql(SQLITE_SYNTAX, name))
             rows = connection.execute(sql, defaultdict(lambda: None), explain=2, can_cache=False)
             return [row[3] for row in rows]
         finally:
@@ -54,5 +55,5 @@ class SqlitePlanner:
 
 
 def _resolve_alias(alias: str, sql: str) -> str:
-    tables = parse_statement(sql, "sqlite").find_all(exp.Table)
+    tables = parse_statement(sql, SQLITE_SYNTAX).find_all(exp.Table)
     return next((table.name for table in tables if table.alias == alias), alias)

@@ -16,12 +16,13 @@ from dejima.proofs.symbolic.scopes import Scope, State
 from dejima.proofs.symbolic.semantics import Semantics
 from dejima.proofs.symbolic.syntax import parse_sql
 from dejima.proofs.symbolic.values import Kind, Truth, Value, are_identical, build_truth, declare_value
-from dejima.sql.catalog import Catalog, Column, ForeignKey, Index, Table
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Column, ForeignKey, Index, Table
 
 
 def is_rowid(column: Column, table: Table, catalog: Catalog) -> bool:
     """Return whether `column` is a SQLite INTEGER PRIMARY KEY, whose index is named "primary key"."""
-    return catalog.dialect == "sqlite" and any(
+    return catalog.dialect.has_row_ids and any(
         index.name == "primary key" and index.columns == (column.name,) for index in table.indexes
     )
 

@@ -3,8 +3,8 @@
 from collections.abc import Collection, Iterator
 
 from dejima.proofs.obligations import PASSIVE_ACTIONS, has_action
-from dejima.rules.locks.triggers import parse_trigger
-from dejima.sql.catalog import Catalog, ForeignKey, Trigger
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import ForeignKey, Trigger
 from dejima.sql.names import get_table_name
 from dejima.sql.tree import WRITE_TYPES, exp, get_target
 
@@ -58,9 +58,9 @@ def _iterate_direct_effects(
 def _list_trigger_targets(
     catalog: Catalog, table: str, trigger: Trigger, events: Collection[str]
 ) -> list[str]:
-    if trigger.tables is not None or catalog.dialect != "sqlite":
+    if trigger.tables is not None:
         return list(catalog.tables)
-    parsed = parse_trigger(trigger)
+    parsed = catalog.dialect.parse_trigger(trigger)
     if parsed.event not in events:
         return []
     writes: list[exp.Expr] = [item for item in parsed.statements if isinstance(item, WRITE_TYPES)]

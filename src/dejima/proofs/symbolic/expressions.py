@@ -250,7 +250,7 @@ def _translate_scalar_subquery(node: exp.Subquery, scope: Scope) -> Value:
     if len(relation.names) != 1:
         refuse_node(node)
     column = [branch.values[0] for branch in relation.branches]
-    if column[0].collation and scope.state.catalog.dialect == "sqlite":
+    if column[0].collation and not scope.semantics.models_subquery_collations:
         refuse_node(node)
     kinds = {Kind.NULL}.union(*(value.kinds for value in column))
     is_float = FALSE if all(value.is_float is FALSE for value in column) else None

@@ -20,7 +20,7 @@ from dejima.proofs.symbolic.values import (
     list_terms,
     propagate_nulls,
 )
-from dejima.sql.catalog import Column
+from dejima.sql.definitions import Column
 
 _TYPE_ALIASES = {
     **dict.fromkeys(("smallint", "int", "bigint", "int2", "int4", "int8"), "integer"),

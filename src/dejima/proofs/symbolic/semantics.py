@@ -32,7 +32,7 @@ from dejima.proofs.symbolic.values import (
     propagate_nulls,
     select_value,
 )
-from dejima.sql.catalog import Column
+from dejima.sql.definitions import Column
 
 Constant = bool | int | float | str | None
 
@@ -55,6 +55,11 @@ def compute_integer(symbol: str, left: Term, right: Term) -> Value:
 
 class Semantics(ABC):
     """One instance serves one formula, and collects the axioms that define its symbols."""
+
+    updates_rows_in_place = False
+    """Whether a subquery in SET can see the rows that its own statement has already updated."""
+    models_subquery_collations = True
+    """Whether the model covers a scalar subquery whose column has a collation."""
 
     def __init__(self) -> None:
         self.definitions: list[Term] = []

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import z3
 
+from dejima.backends.sqlite.affinity import get_affinity
 from dejima.config.model import ColumnType
 from dejima.proofs.symbolic.logic import (
     FALSE,
@@ -33,8 +34,7 @@ from dejima.proofs.symbolic.values import (
     list_terms,
     select_value,
 )
-from dejima.sql.catalog import Column
-from dejima.sql.text import get_affinity
+from dejima.sql.definitions import Column
 
 _NUMERIC_AFFINITIES = ("integer", "numeric", "real")
 _NUMERIC_TEXT_PATTERN = re.compile(r"\s*[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?\s*", re.ASCII)
@@ -76,6 +76,9 @@ def _coerce_operand(value: Value, other: Value) -> Value:
 
 
 class SqliteSemantics(Semantics):
+    updates_rows_in_place = True
+    models_subquery_collations = False
+
     def unify_results(self, values: Sequence[Value]) -> list[Value]:
         return [replace(value, type_name="", collation="") for value in values]
 

@@ -7,6 +7,7 @@ from dejima.proofs.symbolic.logic import NotModelledError
 from dejima.sql import parsing
 from dejima.sql.errors import StatementError
 from dejima.sql.expressions.conversion import has_ambiguous_precedence
+from dejima.sql.syntax import Syntax
 from dejima.sql.tree import exp
 
 
@@ -22,10 +23,10 @@ def check_clauses(node: exp.Expr, *modelled: str) -> None:
 
 
 @cache
-def parse_sql(sql: str, dialect_name: str) -> exp.Expr:
+def parse_sql(sql: str, syntax: Syntax) -> exp.Expr:
     """Return the tree of a statement or an expression, with normalized names. It must not be modified."""
     try:
-        tree = parsing.parse_sql(sql, dialect_name)
+        tree = parsing.parse_sql(sql, syntax)
     except StatementError:
         raise NotModelledError(f"the syntax of `{sql:.60}`") from None
     for node in tree.walk():

@@ -19,7 +19,7 @@ from dejima.proofs.symbolic.relations import Branch, Multiplicity, Relation, Val
 from dejima.proofs.symbolic.scopes import Scope, State, list_column_keys
 from dejima.proofs.symbolic.syntax import check_clauses, parse_sql, refuse_node
 from dejima.proofs.symbolic.values import NULL, Value, select_value
-from dejima.sql.catalog import Column, Index
+from dejima.sql.definitions import Column, Index
 from dejima.sql.names import get_table_name
 from dejima.sql.tree import exp, get_target, list_writes
 
@@ -136,7 +136,7 @@ class _Write:
         assignments = _read_assignments(node)
         self._check_columns(list(assignments))
         is_updated = conjoin(is_candidate, translate_filter(node.args.get("where"), scope))
-        if self._catalog.dialect == "sqlite":
+        if scope.semantics.updates_rows_in_place:
             cause = f"a subquery in SET that can read rows of {self._table.name} that are already updated"
             scope = replace(scope, state=scope.state.replace_tables({self._table.name: cause}))
         values = []

@@ -12,7 +12,8 @@ from dejima.model.changes import Row, RowChange
 from dejima.model.transactions import Statement
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 from dejima.rules.views.columns import ColumnSources, find_column_sources
-from dejima.sql.catalog import Index
+from dejima.sql.definitions import Index
+from dejima.sql.dialect import Dialect
 from dejima.sql.tokens import split_words
 
 ViewName = tuple[str, str]
@@ -142,7 +143,7 @@ class BaseRows:
         return stored_keys
 
 
-def _is_fully_unique(index: Index, dialect: str) -> bool:
+def _is_fully_unique(index: Index, dialect: Dialect) -> bool:
     """Return whether `index` refuses every duplicate. Its condition may omit only NULLs of its columns."""
     words = [word for word in split_words(index.where_sql or "", dialect) if word not in ("(", ")")]
     names = words[::5]

@@ -6,7 +6,7 @@ from dejima.model.changes import Row, RowChange
 from dejima.model.transactions import Statement
 from dejima.protocol.membership.tracking import TrackedCopy, Tracker
 from dejima.sql.catalog import Catalog
-from dejima.sql.text import quote_name, quote_table
+from dejima.sql.text import quote_name
 
 
 def find_move(
@@ -80,7 +80,7 @@ def _derive_updates(catalog: Catalog, reinsertion: Trial, replacement: Trial) ->
             ]
             assignments, condition = ", ".join(terms[: len(values)]), " AND ".join(terms[len(values) :])
             parameters = {f"p{index}": value for index, value in enumerate([*values.values(), *key])}
-            sql = f"UPDATE {quote_table(name, catalog.dialect)} SET {assignments} WHERE {condition}"
+            sql = f"UPDATE {catalog.dialect.quote_table(name)} SET {assignments} WHERE {condition}"
             statements.append(Statement(sql, parameters, expected_row_count=1))
     return statements
 

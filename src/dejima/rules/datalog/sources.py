@@ -1,6 +1,5 @@
 """Binds a source declaration to its base table, and writes the statements that access single rows of it."""
 
-import re
 from collections.abc import Collection, Iterable
 from functools import lru_cache
 
@@ -14,44 +13,13 @@ from dejima.rules.putbacks.form import Execute, create_rejection
 from dejima.rules.putbacks.tables import BaseTable, format_where
 from dejima.rules.putbacks.temporary_values import list_temporary_values
 from dejima.rules.rows import build_getter
-from dejima.sql.catalog import Catalog, Column
-from dejima.sql.text import get_affinity, quote_name
+from dejima.sql.catalog import Catalog
+from dejima.sql.text import quote_name
 
 Indexes = tuple[int, ...]
 """Columns of a predicate."""
 
-_POSTGRES_TEXT_PATTERN = re.compile(r"(text|varchar|character varying)(\(\d+\))?")
-_POSTGRES_NUMBER_PATTERN = re.compile(r"smallint|integer|bigint|real|double precision|numeric(\(.*\))?")
-_POSTGRES_INTEGER_TYPES = ("smallint", "integer", "bigint")
-_POSTGRES_FLOAT_TYPES = ("real", "double precision")
-_POSTGRES_MODIFIER_PATTERN = re.compile(r"\(.*\)")
-_POSTGRES_WIDER_TYPES = {"character": "bpchar", "bit": "varbit", "date": "timestamp"}
 _MAX_SMALLINT = 2**15 - 1
-
-
-def _can_store(column: Column, value_type: ColumnType, dialect: str) -> bool:
-    if dialect == "sqlite":
-        conflicts = ("integer", "real") if value_type is ColumnType.TEXT else ("text",)
-        return get_affinity(column.declared_type) not in conflicts
-    if value_type is ColumnType.BOOLEAN:
-        return column.declared_type == "boolean"
-    return value_type is ColumnType.TEXT or bool(_POSTGRES_NUMBER_PATTERN.fullmatch(column.declared_type))
-
-
-def _build_loss_test(parameter: str, type_name: str, value_type: ColumnType) -> str | None:
-    """Return a condition under which a cast of `parameter` to `type_name` rounds or truncates it."""
-    base_name, bracket, _ = _POSTGRES_MODIFIER_PATTERN.sub("", type_name).partition("[")
-    wide_name = _POSTGRES_WIDER_TYPES.get(base_name, base_name) + ("[]" if bracket else "")
-    if type_name in _POSTGRES_INTEGER_TYPES and value_type is ColumnType.FLOAT:
-        wide_name = "numeric"
-    if type_name in _POSTGRES_FLOAT_TYPES and (type_name, value_type) != (
-        "double precision",
-        ColumnType.FLOAT,
-    ):
-        exact = f"CAST({parameter} AS numeric)"
-        return f"CAST(CAST(CAST({exact} AS {type_name}) AS text) AS numeric) <> {exact}"
-    exact = f"CAST({parameter} AS {wide_name})"
-    return None if wide_name == type_name else f"CAST(CAST({exact} AS {type_name}) AS {wide_name}) <> {exact}"
 
 
 class SourceTable:
@@ -73,7 +41,9 @@ class SourceTable:
         keys = [definition.primary_key, *(index.columns for index in indexes if index.is_unique)]
         self.unique_keys = list(dict.fromkeys(filter(None, map(self.find_columns, keys))))
         self._leading_columns = {*definition.primary_key[:1], *(index.columns[0] for index in indexes)}
-        self._canonicalize_row = RowCanonicalizer(declaration.columns, catalog.dialect).canonicalize_row
+        self._canonicalize_row = RowCanonicalizer(
+            declaration.columns, catalog.dialect.numeric_text_types
+        ).canonicalize_row
         self._referenced_columns = {
             column
             for table in catalog.tables.values()
@@ -87,9 +57,9 @@ class SourceTable:
         self.get_write_sql = lru_cache(256)(self._build_write)
         self._loss_queries = {
             index: f"SELECT 1 WHERE {test}"
-            for index, value_type in enumerate(declaration.columns.values())
-            if (type_name := self._get_cast(index))
-            and (test := _build_loss_test(f":{self.parameter_names['new'][index]}", type_name, value_type))
+            for index, (column, value_type) in enumerate(declaration.columns.items())
+            for parameter in [f":{self.parameter_names['new'][index]}"]
+            if (test := self._dialect.build_loss_test(parameter, self.table.columns[column], value_type))
         }
         self._formatted_columns = [index for index in self.all_columns if self._is_formatted(index)]
 
@@ -100,7 +70,7 @@ class SourceTable:
             if column is None:
                 cause = f"table {self.name} has no column {name!r}"
                 raise DatalogError(position, cause, suggest_name(name, self.table.columns))
-            if not _can_store(column, value_type, self._dialect):
+            if not self._dialect.can_store(column, value_type):
                 cause = f"{self.name}.{name} has type {column.declared_type}, not {TYPE_NAMES[value_type]}"
                 raise DatalogError(position, cause, "declare the type that the column has")
             if column.collation:
@@ -126,7 +96,7 @@ class SourceTable:
             raise create_rejection("invalid_value", message, f"{self.name}: {error}") from None
 
     def format_column(self, index: int, qualifier: str = "") -> str:
-        """Return SQL that reads a column as its declared type. A string can stand for any PostgreSQL type."""
+        """Return SQL that reads a column as its declared type. A string can stand for any static type."""
         sql = qualifier + quote_name(self.columns[index])
         return f"CAST({sql} AS text)" if self._is_formatted(index) else sql
 
@@ -185,23 +155,16 @@ class SourceTable:
 
     def converts_text(self, index: int) -> bool:
         """Return whether a column, such as a SQLite DATE, compares the text '2020' as a number."""
-        declared_type = self.table.columns[self.columns[index]].declared_type
-        return self._dialect == "sqlite" and get_affinity(declared_type) == "numeric"
+        return self._dialect.compares_text_as_number(self.table.columns[self.columns[index]])
 
     def _get_cast(self, index: int) -> str | None:
-        """Return the type of a parameter for a column. A cast to varchar(n) would truncate silently."""
-        if self._dialect == "sqlite":
-            return None
-        type_name = self.table.columns[self.columns[index]].declared_type
-        return "text" if _POSTGRES_TEXT_PATTERN.fullmatch(type_name) else type_name
+        return self._dialect.get_parameter_type(self.table.columns[self.columns[index]])
 
     def _format_parameter(self, row_name: str, index: int) -> str:
         parameter = f":{self.parameter_names[row_name][index]}"
         type_name = self._get_cast(index)
         if type_name and row_name == "old" and not self._is_string(index):
-            # A value outside the column's range must match no row instead of failing.
-            is_integer = type_name in _POSTGRES_INTEGER_TYPES
-            type_name = "bigint" if is_integer else _POSTGRES_MODIFIER_PATTERN.sub("", type_name)
+            type_name = self._dialect.widen_type(type_name)
         return f"CAST({parameter} AS {type_name})" if type_name else parameter
 
     def _format_conditions(self, columns: Indexes, is_null: Iterable[bool]) -> list[str]:

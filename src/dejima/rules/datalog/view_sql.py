@@ -22,13 +22,14 @@ from dejima.rules.datalog.program import (
 from dejima.rules.datalog.rewriting import Unfolder, find_singletons, simplify_rule
 from dejima.rules.datalog.sources import SourceTable
 from dejima.rules.putbacks.tables import format_where
+from dejima.sql.dialect import Dialect
 from dejima.sql.text import quote_name, quote_text
 
 
 class _Scope:
     """The SQL and the type of each bound variable."""
 
-    def __init__(self, dialect: str, outer: "_Scope | None") -> None:
+    def __init__(self, dialect: Dialect, outer: "_Scope | None") -> None:
         self.values: dict[Expression, str] = dict(outer.values) if outer else {}
         self.types: dict[Expression, ValueType] = dict(outer.types) if outer else {}
         self.converting_columns: set[str] = outer.converting_columns if outer else set()
@@ -45,11 +46,12 @@ class _Scope:
                 result_type = infer_expression(node, self.types)
                 if result_type is ColumnType.FLOAT:
                     left_sql = f"CAST({left_sql} AS double precision)"
-                if self._dialect == "postgres":
-                    if result_type is ColumnType.INTEGER:  # A column may have 32 bits, or be numeric.
-                        left_sql, right_sql = f"CAST({left_sql} AS bigint)", f"CAST({right_sql} AS bigint)"
-                    if operator == "/" and not (isinstance(right, Constant) and right.value):
-                        right_sql = f"NULLIF({right_sql}, 0)"
+                if result_type is ColumnType.INTEGER:  # A column may have 32 bits, or be a decimal.
+                    left_sql = self._dialect.format_shared_value(left_sql, result_type)
+                    right_sql = self._dialect.format_shared_value(right_sql, result_type)
+                may_divide_by_zero = operator == "/" and not (isinstance(right, Constant) and right.value)
+                if may_divide_by_zero and self._dialect.fails_on_division_by_zero:
+                    right_sql = f"NULLIF({right_sql}, 0)"
                 return f"({left_sql} {operator.replace('^', '||')} {right_sql})"
         return self.values[node]
 
@@ -63,12 +65,12 @@ class _Scope:
             left, right = (
                 f"CAST({sql} AS text)" if sql in self.converting_columns else sql for sql in (left, right)
             )
-            left += ' COLLATE "C"' if self._dialect == "postgres" else ""
+            left += self._dialect.bytewise_collation_clause
         return f"{left} {comparison.operator} {right}"
 
 
 class ViewRenderer:
-    def __init__(self, program: Program, sources: dict[str, SourceTable], dialect: str) -> None:
+    def __init__(self, program: Program, sources: dict[str, SourceTable], dialect: Dialect) -> None:
         self._program = program
         self._sources = sources
         self._dialect = dialect
@@ -191,8 +193,8 @@ class ViewRenderer:
         grouping = f"GROUP BY {', '.join(items)}" if items else "HAVING count(*) > 0"
         for function, index in aggregation.functions:
             operand = f"CAST(c{index} AS double precision)" if function == "AVG" else f"c{index}"
-            is_collated = self._dialect == "postgres" and types[index] is ColumnType.TEXT
-            items.append(f'{function}({operand} COLLATE "C")' if is_collated else f"{function}({operand})")
+            collation = self._dialect.bytewise_collation_clause if types[index] is ColumnType.TEXT else ""
+            items.append(f"{function}({operand}{collation})")
         outputs = ", ".join(f"{item} AS a{index}" for index, item in enumerate(items))
         return (
             f"SELECT {outputs} FROM ({self.render_predicate(aggregation.predicate, names)}) AS g {grouping}"

@@ -12,12 +12,12 @@ from typing import Any
 from dejima.model.changes import LockKey
 from dejima.rules.locks.conditions import get_parameter_key
 from dejima.rules.locks.schema import Prefix, Schema, TableSchema
-from dejima.sql.functions import may_be_aggregate
+from dejima.sql.dialect import Dialect
 from dejima.sql.locking import list_locking_clauses, remove_locking_clauses
 from dejima.sql.names import NameResolver, Reference
 from dejima.sql.text import quote_name
-from dejima.sql.tokens import Tokens, split_tokens
-from dejima.sql.tree import exp, get_target, list_children
+from dejima.sql.tokens import Tokens
+from dejima.sql.tree import exp, get_target, list_children, may_be_aggregate
 
 KEYS_PARAMETER = "_claim_keys"
 """A JSON array of keys. A key of several columns is an array."""
@@ -80,23 +80,22 @@ class Claim:
         )
         return f"(SELECT 1 FROM ({view_sql}) AS dejima_view WHERE {' AND '.join(tests)} LIMIT 1) IS NULL"
 
-    def build_statement(self, sql: str, dialect: str, offset: int | None) -> str:
+    def build_statement(self, sql: str, dialect: Dialect, offset: int | None) -> str:
         """Return the statement `sql` with a filter by key, and with the first `offset` rows skipped.
 
-        Unless `offset` is None, PostgreSQL also skips the rows of trials that are open on other connections.
+        Unless `offset` is None, a server also skips the rows of trials that are open on other connections.
         """
         return "".join(self._split_statement(sql, dialect, offset, selects_keys=False))
 
-    def build_key_query(self, sql: str, dialect: str, offset: int | None) -> str:
+    def build_key_query(self, sql: str, dialect: Dialect, offset: int | None) -> str:
         """Like `build_statement` for the claim alone. Its rows end with their keys."""
         return self._split_statement(sql, dialect, offset, selects_keys=True)[1]
 
     def _split_statement(
-        self, sql: str, dialect: str, offset: int | None, *, selects_keys: bool
+        self, sql: str, dialect: Dialect, offset: int | None, *, selects_keys: bool
     ) -> list[str]:
         """Return the text before the claim, the edited claim and the text after it."""
-        if dialect == "sqlite":  # It would give the filter's parameters the numbers of later `?N` ones.
-            sql = "".join(f":{each[1:]}" if each[0] == "?" else each for each in split_tokens(sql, dialect))
+        sql = dialect.name_parameters(sql)
         tokens = Tokens(sql, dialect)
         clause = next((clause for clause in list_locking_clauses(tokens) if clause.skips_locked), None)
         start = _find_enclosing_select(tokens, clause.start) if clause else _find_condition_select(tokens)
@@ -107,16 +106,17 @@ class Claim:
         where = min(tokens.find_token(sources, "where"), tail)
         columns = self.list_key_columns()
         key = ", ".join(columns)
-        # In SQLite, a lock key has its text in lower case. An ordered claim filters by stored values.
-        collation = "NOCASE" if clause else "BINARY"
-        folded_key = (
-            ", ".join(f"{column} COLLATE {collation}" for column in columns) if dialect == "sqlite" else key
+        definitions = (self.table.columns[name] for name in self.identity.columns + self.filtered_columns)
+        # An ordered claim has no locking clause, and filters by stored values.
+        key_filter = dialect.build_key_filter(
+            list(zip(columns, definitions, strict=True)),
+            f":{KEYS_PARAMETER}",
+            uses_lock_keys=clause is not None,
         )
         outputs = tokens.get_text(start, sources)
         if selects_keys:
             outputs = f"{outputs}, {key}" if self.is_ordered else f"SELECT {key}"
-        key_list, limit = self._build_key_list(dialect), tokens.get_text(tail, end)
-        limit = remove_locking_clauses(limit, dialect)
+        limit = remove_locking_clauses(tokens.get_text(tail, end), dialect)
 
         def build_select(exclusion: str) -> str:
             """Inside `coalesce`, `exclusion` does not change the planner's estimate."""
@@ -124,7 +124,7 @@ class Claim:
                 outputs,
                 tokens.get_text(sources, where),
                 f"WHERE ({tokens.get_text(where + 1, tail)}) AND" if where < tail else "WHERE",
-                f"coalesce(({folded_key}) IN ({key_list}){exclusion}, false) = :{IS_INCLUDED_PARAMETER}",
+                f"coalesce({key_filter}{exclusion}, false) = :{IS_INCLUDED_PARAMETER}",
                 *(f"AND {condition}" for condition in self.conditions),
                 limit,
                 f"OFFSET {offset}" if offset else "",
@@ -139,18 +139,11 @@ class Claim:
         else:
             select = build_select("")
         texts = [sql[: tokens.items[start].start], select, sql[tokens.items[end].start :]]
-        return [remove_locking_clauses(text, dialect) for text in texts] if dialect == "sqlite" else texts
-
-    def _build_key_list(self, dialect: str) -> str:
-        columns = [self.table.columns[name] for name in self.identity.columns + self.filtered_columns]
-        values = [f"value ->> {index}" for index in range(len(columns))] if len(columns) > 1 else ["value"]
-        if dialect == "sqlite":  # Without an affinity of its own, a value gets that of the key column.
-            return f"SELECT {', '.join(f'+({value})' for value in values)} FROM json_each(:{KEYS_PARAMETER})"
-        casts = (
-            f"CAST({value} AS {column.declared_type})" for value, column in zip(values, columns, strict=True)
+        return (
+            texts
+            if dialect.has_locking_clauses
+            else [remove_locking_clauses(text, dialect) for text in texts]
         )
-        function = "json_array_elements" if len(columns) > 1 else "json_array_elements_text"
-        return f"SELECT {', '.join(casts)} FROM {function}(:{KEYS_PARAMETER})"
 
 
 def _find_enclosing_select(tokens: Tokens, index: int) -> int:

@@ -4,9 +4,9 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from dejima.rules.locks.constraints import NULL, Bound, Constant, ConstraintGraph, Parameter, Term, Variable
-from dejima.rules.locks.keys import get_domain
 from dejima.rules.locks.scopes import Relation, Scope, get_referenced_term
-from dejima.sql.catalog import Column
+from dejima.sql.definitions import Column
+from dejima.sql.dialect import Dialect
 from dejima.sql.names import NameResolver
 from dejima.sql.tree import FromItem, exp
 
@@ -24,8 +24,8 @@ def get_parameter_key(placeholder: exp.Expr) -> str | int:
     return int(placeholder.name[1:]) - 1 if placeholder.name[0] == "?" else placeholder.name
 
 
-def _cast_term(term: Term, data_type: exp.DataType) -> Term:
-    domain = get_domain(Column("", data_type.sql("postgres")), "postgres")
+def _cast_term(term: Term, data_type: exp.DataType, dialect: Dialect) -> Term:
+    domain = dialect.get_domain(Column("", data_type.sql(dialect.grammar_name)))
     return term._replace(domains=term.domains | {domain.name}) if isinstance(term, Bound) and domain else None
 
 
@@ -46,7 +46,7 @@ def _find_inequalities(condition: exp.Expr) -> Iterator[tuple[exp.Expr, exp.Expr
 
 
 class ConditionAnalyzer:
-    def __init__(self, graph: ConstraintGraph, names: NameResolver, dialect: str) -> None:
+    def __init__(self, graph: ConstraintGraph, names: NameResolver, dialect: Dialect) -> None:
         self.subqueries: dict[int, Relation] = {}
         """The latest analysis of each subquery, by the `id` of its node."""
         self._graph = graph
@@ -77,8 +77,8 @@ class ConditionAnalyzer:
                 # A new variable, because a filter must not reach a query of which only the first row counts.
                 columns = self.subqueries[id(node)].columns
                 return self._graph.create_union([columns[0][1]]) if len(columns) == 1 else None
-            case exp.Cast() if self._dialect == "postgres" and not node.to.expressions:
-                return _cast_term(self.resolve_term(node.this, scope), node.to)
+            case exp.Cast() if self._dialect.has_typed_casts and not node.to.expressions:
+                return _cast_term(self.resolve_term(node.this, scope), node.to, self._dialect)
         return None
 
     def _resolve_elements(self, array: exp.Expr, scope: Scope) -> list[Term]:
@@ -91,7 +91,10 @@ class ConditionAnalyzer:
             case exp.Array() if array.expressions:
                 return [self.resolve_term(element, scope) for element in array.expressions]
             case exp.Cast(to=exp.DataType(expressions=[exp.DataType(expressions=[]) as element_type])):
-                return [_cast_term(term, element_type) for term in self._resolve_elements(array.this, scope)]
+                return [
+                    _cast_term(term, element_type, self._dialect)
+                    for term in self._resolve_elements(array.this, scope)
+                ]
         return [None]
 
     def constrain_relations(self, condition: exp.Expr, scope: Scope, relations: Sequence[Relation]) -> None:

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 from dejima.model.changes import READ
 from dejima.rules.locks.schema import Prefix, TableSchema
+from dejima.sql.dialect import Dialect
 from dejima.sql.errors import StatementError
 
 MAX_RELATION_COUNT = 2000
@@ -102,7 +103,7 @@ def create_row_variables(table: TableSchema) -> dict[str, Variable]:
 
 
 class ConstraintGraph:
-    def __init__(self, dialect: str) -> None:
+    def __init__(self, dialect: Dialect) -> None:
         self.accesses: list[Access] = []
         self._dialect = dialect
         self._constraints: list[tuple[Variable, Sequence[Term], bool]] = []
@@ -183,8 +184,8 @@ class ConstraintGraph:
             name, *other_names = prefix.columns
             if other_names or not table.domains[name].name.startswith("integer"):
                 continue
-            # SQLite sorts text above all numbers, and the lock key of a text can be an integer.
-            may_hold_text = self._dialect == "sqlite" and name != table.rowid_column
+            # Text sorts above all numbers, and the lock key of a text can be an integer.
+            may_hold_text = not self._dialect.enforces_column_types and name != table.rowid_column
             for variable in self._list_equal_variables(access.variables[name]):
                 if variable.maximum or (variable.minimum and not may_hold_text):
                     return KeyRange(prefix, variable.minimum, variable.maximum)
@@ -206,8 +207,7 @@ class ConstraintGraph:
                     has_changed |= _tighten_bound(variable, Bound(tuple(values.values()), domains, has_null))
 
     def _are_comparable(self, domains: frozenset[str]) -> bool:
-        """SQLite's domains share one key encoding. Each of PostgreSQL's has its own."""
-        return UNKNOWN_DOMAIN not in domains and (self._dialect == "sqlite" or len(domains) <= 1)
+        return UNKNOWN_DOMAIN not in domains and (self._dialect.has_common_key_encoding or len(domains) <= 1)
 
     def _choose_prefix(self, access: Access) -> tuple[bool, int, int]:
         """Set the best bounded prefix of `access`, and return its rank."""

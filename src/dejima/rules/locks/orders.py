@@ -16,11 +16,12 @@ from typing import Any
 from dejima.model.changes import READ, WRITE, LockKey, LockSet
 from dejima.model.spans import create_range_span
 from dejima.rules.locks.constraints import Access, Constant
-from dejima.rules.locks.keys import UnboundedReadError
 from dejima.rules.locks.rows import Image
 from dejima.rules.locks.schema import TableSchema
 from dejima.rules.views.syntax import split_conjuncts
 from dejima.sql.catalog import Catalog
+from dejima.sql.dialect import Dialect
+from dejima.sql.domains import UnboundedReadError
 from dejima.sql.names import NameResolver
 from dejima.sql.tree import exp
 
@@ -28,7 +29,6 @@ _TIME_PATTERN = re.compile(
     r"(\d{4})-(\d\d)-(\d\d)(?:([ T])(\d\d):(\d\d):(\d\d)(?:\.\d+)?(?:Z|\+00:00)?)?", re.ASCII
 )
 _MAX_NUMBER_RANK = 2**61
-_POSTGRES_TYPES = ("smallint", "integer", "bigint", "real", "double precision", "date", "timestamp")
 
 
 def compute_rank(value: Any) -> int | None:
@@ -42,11 +42,12 @@ def compute_rank(value: Any) -> int | None:
     return None
 
 
-def has_ranks(table: TableSchema, name: str, dialect: str) -> bool:
+def has_ranks(table: TableSchema, name: str, dialect: Dialect) -> bool:
     """Return whether `compute_rank` agrees with the order of column `name`."""
     column = table.columns[name]
-    is_ordered = dialect == "sqlite" or column.declared_type.startswith(_POSTGRES_TYPES)
-    return is_ordered and not (column.collation or column.is_enum or column.is_generated)
+    return dialect.is_sorted_by_rank(column) and not (
+        column.collation or column.is_enum or column.is_generated
+    )
 
 
 @dataclass(frozen=True)
@@ -136,5 +137,5 @@ def list_filters(
         reference = names.resolve_column(column) if isinstance(column, exp.Column) else None
         if not reference or reference.source is not access.source or reference.name not in stored_names:
             continue
-        if value is None or dialect == "postgres":  # In SQLite, many values count as true or as false.
+        if value is None or dialect.has_boolean_type:
             yield reference.name, frozenset([value])

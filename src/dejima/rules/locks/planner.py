@@ -143,7 +143,7 @@ class LockPlanner:
 
     def _compile_triggers(self, name: str, event: str) -> ReadPlan:
         """Return a plan whose parameters are the concatenated images of one operation on table `name`."""
-        table, is_sqlite = self._schema.tables[name], self._schema.dialect == "sqlite"
+        table, dialect = self._schema.tables[name], self._schema.dialect
         triggers = [trigger for trigger in self._schema.list_triggers(table.name) if trigger.event == event]
         old = _bind_image(table, 0)
         new = _bind_image(table, table.image_width if event == "update" else 0)
@@ -155,9 +155,9 @@ class LockPlanner:
                     )  # The trigger may change the row, so OLD and NEW are not its images.
         analyzer = StatementAnalyzer(self._schema, covers_failure=False)
         for trigger in triggers:
-            analyzer.analyze_trigger(trigger, old, new, frozenset(["IGNORE"] if is_sqlite else []))
-        # The operations of a PostgreSQL session are locked outside its transaction, where no lookup can run.
-        return ReadPlan(analyzer.graph.solve_accesses(lambda _: is_sqlite), self._schema.dialect, self._rows)
+            analyzer.analyze_trigger(trigger, old, new, dialect.inherited_conflict_policies)
+        accesses = analyzer.graph.solve_accesses(lambda _: dialect.allows_trigger_lookups)
+        return ReadPlan(accesses, dialect, self._rows)
 
 
 def _bind_image(table: TableSchema, offset: int) -> Relation:

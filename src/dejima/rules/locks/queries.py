@@ -9,10 +9,17 @@ from dejima.rules.locks.constraints import ConstraintGraph, Term, Variable
 from dejima.rules.locks.schema import Schema
 from dejima.rules.locks.scopes import Relation, Scope, get_referenced_term
 from dejima.sql.errors import StatementError
-from dejima.sql.functions import may_be_aggregate
 from dejima.sql.names import NameResolver, Reference
 from dejima.sql.parsing import parse_view
-from dejima.sql.tree import QUERY_TYPES, WRITE_TYPES, FromItem, exp, is_nested_join, list_children
+from dejima.sql.tree import (
+    QUERY_TYPES,
+    WRITE_TYPES,
+    FromItem,
+    exp,
+    is_nested_join,
+    list_children,
+    may_be_aggregate,
+)
 
 
 class _Output(NamedTuple):
@@ -82,8 +89,10 @@ class QueryAnalyzer:
             return Relation()
         if name not in self._schema.catalog.views or name in self._expanding_views:
             # Drivers read the system catalogs, which no transaction writes.
-            is_system = self._schema.dialect == "postgres" and name.startswith(("pg_", "information_schema."))
-            if self._ignores_unknown_tables or (is_system and not name.startswith("pg_temp")):
+            is_system = self._schema.dialect.is_system_table(name)
+            if self._ignores_unknown_tables or (
+                is_system and not self._schema.dialect.is_temporary_table(name)
+            ):
                 self.has_unknown_tables |= not is_system
                 self.function_tables += self._schema.list_named_relations([name.rpartition(".")[2]])
                 return Relation()
@@ -139,8 +148,8 @@ class QueryAnalyzer:
         if isinstance(table.this, exp.Func) or not table.name:
             name = table.this.name.lower() if isinstance(table.this, exp.Anonymous) else ""
             is_pure = name.startswith(("json", "generate_series")) or not name
-            if self._schema.dialect == "sqlite" and not is_pure:
-                self.open_relation(name)  # A virtual table with arguments.
+            if self._schema.dialect.calls_virtual_tables and not is_pure:
+                self.open_relation(name)
             return Relation()
         definition = self.names.resolve_table(table)
         if isinstance(definition, str):

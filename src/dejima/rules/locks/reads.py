@@ -14,8 +14,9 @@ import msgspec
 from dejima.model.changes import READ, WRITE, LockKey, LockSet
 from dejima.model.spans import HAS_SPANS, create_range_span
 from dejima.rules.locks.constraints import Access, Bound, Constant, Lookup, Parameter
-from dejima.rules.locks.keys import UnboundedReadError
-from dejima.sql.text import quote_name, quote_table
+from dejima.sql.dialect import Dialect
+from dejima.sql.domains import UnboundedReadError
+from dejima.sql.text import quote_name
 
 MAX_LOOKUP_COUNT = 64
 """A lookup with more keys or rows than this is abandoned for a table lock."""
@@ -48,7 +49,7 @@ NO_LOOKUPS = RowSource(_refuse_lookup)
 
 
 class ReadPlan:
-    def __init__(self, accesses: Sequence[Access], dialect: str, source: RowSource) -> None:
+    def __init__(self, accesses: Sequence[Access], dialect: Dialect, source: RowSource) -> None:
         self.accesses = accesses
         self.tables = frozenset(access.table.name for access in accesses)
         self._dialect = dialect
@@ -65,7 +66,8 @@ class ReadPlan:
             if access.prefix is None or ((access.table.name,) in constant_locks and access.mode == READ):
                 continue
             is_integer = (
-                dialect == "sqlite" or access.table.domains[access.prefix.columns[0]].name == "integer"
+                dialect.has_common_key_encoding
+                or access.table.domains[access.prefix.columns[0]].name == "integer"
             )
             match access.bounds:
                 case [Bound(values=(Parameter(parameter, False, False),))] if is_integer:
@@ -217,11 +219,11 @@ def _combine_values(components: list[list[Any]], max_count: int) -> Iterable[tup
     return product(*components)
 
 
-def _build_lookup_query(lookup: Lookup, dialect: str) -> str:
+def _build_lookup_query(lookup: Lookup, dialect: Dialect) -> str:
     assert lookup.access.prefix
-    marker = "?" if dialect == "sqlite" else "$"
+    marker = dialect.parameter_marker
     columns = enumerate(lookup.access.prefix.columns, 1)
     condition = " AND ".join(f"{quote_name(name)} = {marker}{number}" for number, name in columns)
-    table = quote_table(lookup.access.table.name, dialect)
+    table = dialect.quote_table(lookup.access.table.name)
     column = quote_name(lookup.column)
     return f"SELECT {column} FROM {table} WHERE {condition} LIMIT {MAX_LOOKUP_COUNT + 1}"

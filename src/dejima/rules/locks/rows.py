@@ -14,9 +14,10 @@ from typing import Any, NamedTuple
 
 from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockSet
 from dejima.rules.codegen import build_function, format_tuple
-from dejima.rules.locks.keys import UnboundedReadError
 from dejima.rules.locks.schema import Schema, TableSchema
-from dejima.sql.catalog import ForeignKey
+from dejima.sql.definitions import ForeignKey
+from dejima.sql.dialect import Dialect
+from dejima.sql.domains import UnboundedReadError
 
 Image = Sequence[Any]
 
@@ -125,22 +126,21 @@ def _build_uniqueness_rules(table: TableSchema) -> list[_KeyRule]:
     ]
 
 
-def _build_parent_rule(parent: TableSchema, key: ForeignKey, dialect: str) -> _KeyRule:
-    """In PostgreSQL, a child's lock on its parent also blocks a change of the parent's other unique keys."""
+def _build_parent_rule(parent: TableSchema, key: ForeignKey, dialect: Dialect) -> _KeyRule:
     name = f"{parent.name}({','.join(key.parent_columns)}) exists"
     components = _list_components(parent, key.parent_columns)
-    indexes = parent.unique_indexes if dialect == "postgres" else []
+    indexes = parent.unique_indexes if dialect.foreign_keys_lock_unique_keys else []
     keys = [index.columns for index in indexes if index.where_sql is None and None not in index.columns]
     inputs = [*key.parent_columns, *(column for columns in keys for column in columns if column)]
     return _KeyRule(name, components, EXCLUSIVE, _list_inputs(parent, list(dict.fromkeys(inputs))))
 
 
-def _build_child_rule(child: TableSchema, parent: TableSchema, key: ForeignKey, dialect: str) -> _KeyRule:
+def _build_child_rule(child: TableSchema, parent: TableSchema, key: ForeignKey, dialect: Dialect) -> _KeyRule:
     inputs = _list_inputs(child, key.columns)
     components = []
     for name, parent_column in zip(key.columns, key.parent_columns, strict=True):
         if domain := parent.domains.get(parent_column):
-            if inputs is None or (dialect == "postgres" and child.domains.get(name) != domain):
+            if inputs is None or not (dialect.has_common_key_encoding or child.domains.get(name) == domain):
                 return _KeyRule(parent.name, (), READ, inputs)
             components.append((child.image_indexes[name], domain.encode_operand))
     name = _build_parent_rule(parent, key, dialect).name

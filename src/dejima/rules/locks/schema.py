@@ -3,10 +3,11 @@
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from dejima.rules.locks.keys import Domain, get_domain
-from dejima.rules.locks.triggers import ParsedTrigger, parse_trigger
-from dejima.sql.catalog import Catalog, Column, ForeignKey, Index, Table, Trigger
-from dejima.sql.names import ROWID_NAMES, get_table_name
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import ROWID_NAMES, Column, ForeignKey, Index, Table, Trigger
+from dejima.sql.dialect import Dialect, ParsedTrigger
+from dejima.sql.domains import Domain
+from dejima.sql.names import get_table_name
 from dejima.sql.parsing import parse_statement
 from dejima.sql.tree import get_target, list_writes
 
@@ -27,13 +28,13 @@ class Prefix(NamedTuple):
 
 
 class TableSchema:
-    def __init__(self, table: Table, image_columns: Sequence[str], dialect: str) -> None:
+    def __init__(self, table: Table, image_columns: Sequence[str], dialect: Dialect) -> None:
         self.name = table.name
         self.definition = table
         self.columns = {column.name: column for column in table.columns}
         self.image_width = len(image_columns)
         self.image_indexes = {name: index for index, name in enumerate(image_columns)}
-        self.rowid_column = self._find_rowid_column() if dialect == "sqlite" else None
+        self.rowid_column = dialect.find_rowid_column(table, self.image_indexes)
         keys = [table.primary_key] if table.primary_key else []
         if self.rowid_column and self.rowid_column not in self.columns:
             self.columns[self.rowid_column] = Column(self.rowid_column, "INTEGER", is_nullable=False)
@@ -43,7 +44,7 @@ class TableSchema:
         self.domains: dict[str, Domain] = {
             name: domain
             for name, column in self.columns.items()
-            if name in self.image_indexes and (domain := get_domain(column, dialect))
+            if name in self.image_indexes and (domain := dialect.get_domain(column))
         }
         self.prefixes = self._list_prefixes(indexes)
 
@@ -78,13 +79,6 @@ class TableSchema:
             if name in index.columns or name.lower() in text or not name.isidentifier()
         ]
         return list(self.columns) if any(self.columns[name].is_generated for name in names) else names
-
-    def _find_rowid_column(self) -> str | None:
-        for name in ROWID_NAMES:
-            if name in self.image_indexes and name not in self.columns:
-                return name
-        key = self.definition.primary_key
-        return key[0] if len(key) == 1 and self.columns[key[0]].declared_type.upper() == "INTEGER" else None
 
     def _list_prefixes(self, indexes: list[Index]) -> list[Prefix]:
         unique_keys = {index.columns for index in self.unique_indexes if index.where_sql is None}
@@ -126,7 +120,7 @@ class Schema:
         """Return the SQL triggers of a table or view."""
         if name not in self._parsed_triggers:
             triggers = self._get_trigger_definitions(name)
-            parsed = [parse_trigger(each) for each in triggers if each.tables is None]
+            parsed = [self.dialect.parse_trigger(each) for each in triggers if each.tables is None]
             can_skip_row = any(each.assigned_columns is None for each in triggers)
             self._parsed_triggers[name] = parsed + [  # One assignment, because other threads read it.
                 ParsedTrigger(

@@ -1,4 +1,4 @@
-"""Lock plans for statements that a PostgreSQL session runs unchanged. No text is refused."""
+"""Lock plans for statements that a relayed session runs unchanged. No text is refused."""
 
 from collections.abc import Mapping
 from functools import lru_cache
@@ -53,7 +53,7 @@ class SessionPlanner:
 
     def plan_opaque_text(self, sql: str) -> SessionPlan:
         """Return a plan that locks every table which `sql` may name, in any schema, or reach from there."""
-        words = split_words(sql)
+        words = split_words(sql, self._schema.dialect)
         functions = self._schema.catalog.function_tables
         relations = self._schema.list_named_relations(words)
         relations += [table for word in words for table in functions.get(word.lower(), ())]
@@ -64,7 +64,7 @@ class SessionPlanner:
         except (StatementError, RecursionError):
             names = set(self._schema.tables)
         accesses = [Access(self._schema.tables[name], {}) for name in sorted(names)]
-        return SessionPlan(ReadPlan(accesses, "postgres", NO_LOOKUPS), frozenset(names))
+        return SessionPlan(ReadPlan(accesses, self._schema.dialect, NO_LOOKUPS), frozenset(names))
 
     def add_claimed_row_locks(self, claim: Claim, row: Mapping[str, Any], locks: LockSet) -> None:
         """Lock one row that `claim` has returned, or its table if the columns in `row` hold no unique key."""
@@ -78,7 +78,7 @@ class SessionPlanner:
                 access.prefix, access.mode, access.has_locking_clause = prefix, EXCLUSIVE, True
                 access.bounds = [Bound((Parameter(column),)) for column in prefix.columns]
                 break
-        return ReadPlan([access], "postgres", NO_LOOKUPS)
+        return ReadPlan([access], self._schema.dialect, NO_LOOKUPS)
 
     def _plan_text(self, sql: str) -> tuple[SessionPlan, dict[str, Any]]:
         text, literals = self._lift_literals(sql)
@@ -91,7 +91,7 @@ class SessionPlanner:
     def _compile_plan(self, sql: str) -> SessionPlan:
         analyzer = StatementAnalyzer(self._schema, covers_failure=False, ignores_unknown_tables=True)
         try:
-            tree = parse_statement(sql, "postgres")
+            tree = parse_statement(sql, self._schema.dialect)
             analyzer.analyze_statement(tree)
             claim = find_claim(tree, self._schema)
         except (StatementError, RecursionError):
@@ -104,7 +104,7 @@ class SessionPlanner:
         for access in accesses:
             if id(access.source) in targets:  # Two writers that both took READ first would deadlock.
                 access.mode = EXCLUSIVE
-        reads = ReadPlan(accesses, "postgres", NO_LOOKUPS)
+        reads = ReadPlan(accesses, self._schema.dialect, NO_LOOKUPS)
         names = frozenset(node.name for node in tree.find_all(exp.Placeholder) if node.name[0] != "?")
         return SessionPlan(
             reads,

@@ -11,8 +11,8 @@ from dejima.rules.locks.constraints import NULL, Access, Bound, Constant, Term, 
 from dejima.rules.locks.queries import QueryAnalyzer
 from dejima.rules.locks.schema import PASSIVE_ACTIONS, Schema, TableSchema, has_action
 from dejima.rules.locks.scopes import Relation, Scope
-from dejima.rules.locks.triggers import ParsedTrigger
-from dejima.sql.catalog import Column, Index
+from dejima.sql.definitions import Column, Index
+from dejima.sql.dialect import ParsedTrigger
 from dejima.sql.names import get_table_name
 from dejima.sql.parsing import parse_view
 from dejima.sql.tree import WRITE_TYPES, exp, get_target, list_children, list_writes
@@ -204,7 +204,7 @@ class StatementAnalyzer:
         variables = create_row_variables(table)
         for name, column in table.columns.items():
             if not column.is_generated:
-                can_replace_null = self._schema.dialect == "sqlite" and not column.is_nullable
+                can_replace_null = self._schema.dialect.may_replace_null and not column.is_nullable
                 default = [self._get_default(column)] if can_replace_null and column.default_sql else []
                 self.graph.add_constraint(variables[name], [values.get(name), *default])
         return Relation(list(variables.items()), table)

@@ -8,6 +8,7 @@ import msgspec
 from dejima.config.model import ColumnType, SharedTable
 from dejima.model.changes import Row
 from dejima.rules.views.syntax import split_conjuncts
+from dejima.sql.dialect import Dialect
 from dejima.sql.expressions.conversion import TermConverter, TypedTerm
 from dejima.sql.expressions.operators import UndefinedResultError
 from dejima.sql.expressions.terms import Term, compile_term, find_columns
@@ -30,7 +31,7 @@ class Update(msgspec.Struct, array_like=True):
         return Update(assignments, list(map(transform, self.conditions)))
 
 
-def create_converter(dialect: str, get_column_name: Callable[[exp.Column], str]) -> TermConverter:
+def create_converter(dialect: Dialect, get_column_name: Callable[[exp.Column], str]) -> TermConverter:
     """Return a converter that assumes no column types. The origin's real SQL checks every prediction."""
 
     def resolve_input(node: exp.Expr) -> TypedTerm | None:
@@ -41,7 +42,7 @@ def create_converter(dialect: str, get_column_name: Callable[[exp.Column], str])
     return TermConverter(dialect, resolve_input)
 
 
-def convert_update(tree: exp.Expr, dialect: str) -> Update:
+def convert_update(tree: exp.Expr, dialect: Dialect) -> Update:
     """Convert a plain single-table UPDATE, or raise `UndefinedResultError`."""
     clauses = {name for name, value in tree.args.items() if value}
     if not isinstance(tree, exp.Update) or not clauses <= {"this", "expressions", "where", "returning"}:

@@ -173,7 +173,7 @@ class ViewTranslator:
         old = self._outputs | dict(zip(self._shared_table.key, key, strict=True))
         rows = {"old": old, "new": old | update.assignments}
         values = {f"{prefix}_{name}": term for prefix, row in rows.items() for name, term in row.items()}
-        if self._dialect == "postgres":
+        if self._dialect.has_typed_casts:
             putback = putback.transform(_remove_parameter_cast)
         result = convert_update(putback, self._dialect).map_terms(
             lambda term: replace_leaves(term, "parameter", values.__getitem__)

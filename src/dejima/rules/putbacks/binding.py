@@ -5,13 +5,13 @@ from itertools import groupby
 from dejima.config.model import SharedTable
 from dejima.errors import ConfigurationError
 from dejima.rules.putbacks.form import Parameter, RuleStatement
-from dejima.rules.putbacks.parameter_types import Reference, add_parameter_types
+from dejima.sql.dialect import Dialect, ParameterReference
 from dejima.sql.errors import StatementError
-from dejima.sql.tokens import is_blank, is_parameter, split_tokens
+from dejima.sql.tokens import is_blank, is_parameter
 
 
 class StatementBinder:
-    def __init__(self, shared_table: SharedTable, dialect: str, file: str) -> None:
+    def __init__(self, shared_table: SharedTable, dialect: Dialect, file: str) -> None:
         self._table = shared_table
         self._columns = shared_table.columns
         self._dialect = dialect
@@ -22,7 +22,7 @@ class StatementBinder:
     ) -> tuple[RuleStatement, ...]:
         """Return the statements of `sql`, which may refer only to the rows in `row_names`."""
         try:
-            tokens = split_tokens(sql, self._dialect)
+            tokens = self._dialect.split_tokens(sql)
         except StatementError as error:
             raise ConfigurationError(self._file, key, str(error), "correct the SQL") from None
         parts = [list(part) for is_separator, part in groupby(tokens, ";".__eq__) if not is_separator]
@@ -42,7 +42,7 @@ class StatementBinder:
         indexes = [index for index, token in enumerate(tokens) if not is_blank(token)]
         words = ["", *(tokens[index].strip('"`[]').lower() for index in indexes), "", ""]
         parameters: dict[str, Parameter] = {}
-        output, references = list(tokens), list[Reference]()
+        output, references = list(tokens), list[ParameterReference]()
         for position, index in enumerate(indexes):
             self._check_token(tokens[index], key)
             previous, row_name, separator, column = words[position : position + 4]
@@ -52,14 +52,11 @@ class StatementBinder:
                 end = indexes[position + 2]
                 output[index : end + 1] = [f":{parameter.name}"] + [""] * (end - index)
                 references.append((index, column))
-        add_parameter_types(output, references, self._table, self._dialect, is_condition=is_condition)
+        self._dialect.add_parameter_types(output, references, self._table, is_condition)
         return RuleStatement("".join(output[indexes[0] : indexes[-1] + 1]), key, tuple(parameters.values()))
 
     def _check_token(self, token: str, key: str) -> None:
-        is_positional = (
-            token[0] in "?@$" if self._dialect == "sqlite" else token[0] == "$" and token[1:].isdigit()
-        )
-        if is_positional or is_parameter(token):
+        if self._dialect.is_native_parameter(token) or is_parameter(token):
             cause = f"a rule cannot use the bind parameter {token}"
             raise ConfigurationError(self._file, key, cause, "write old.COLUMN or new.COLUMN")
 

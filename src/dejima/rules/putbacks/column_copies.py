@@ -9,29 +9,11 @@ from dejima.model.changes import Row
 from dejima.model.values import ALWAYS_CANONICAL_TYPES
 from dejima.rules.codegen import build_function, format_tuple
 from dejima.rules.putbacks.form import Parameter, Putback
-from dejima.sql.catalog import Catalog, Table
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Table
+from dejima.sql.dialect import Dialect
 from dejima.sql.parsing import parse_statement
-from dejima.sql.text import get_affinity
 from dejima.sql.tree import exp
-
-_MAX_TEXT_LENGTH = 4096
-_STORAGE_TESTS = {
-    "integer": "type({0}) is int and {0}.bit_length() < 64",
-    "text": f"type({{0}}) is str and len({{0}}) <= {_MAX_TEXT_LENGTH}",
-}
-"""By affinity, the values that a column of a UTF-8 database stores without a conversion or an error."""
-_POSTGRES_STORAGE_TESTS = {
-    "smallint": "type({0}) is int and {0}.bit_length() < 16",
-    "integer": "type({0}) is int and {0}.bit_length() < 32",
-    "bigint": _STORAGE_TESTS["integer"],
-    "text": _STORAGE_TESTS["text"] + r" and '\0' not in {0}",
-}
-
-
-def _get_storage_test(declared_type: str, dialect: str) -> str:
-    if dialect == "postgres":
-        return _POSTGRES_STORAGE_TESTS.get(declared_type, "")
-    return _STORAGE_TESTS.get(get_affinity(declared_type), "")
 
 
 class ColumnCopy(Struct, frozen=True):
@@ -41,7 +23,7 @@ class ColumnCopy(Struct, frozen=True):
     assignments: dict[str, Parameter]
     key: list[Parameter]
     """In the order of the primary key."""
-    dialect: str
+    dialect: Dialect
 
     def compile_function(self, image_columns: Sequence[str]) -> Callable[[Row, Row], Row | None]:
         """Return a function from (old image, new shared row) to the new image, or None if SQL must decide."""
@@ -51,7 +33,7 @@ class ColumnCopy(Struct, frozen=True):
             if parameter := self.assignments.get(column.name):
                 value = values[column.name]
                 lines.append(f"{value} = row[{parameter.column_index}]")
-                test = _get_storage_test(column.declared_type, self.dialect).format(value)
+                test = self.dialect.get_storage_test(column.declared_type).format(value)
                 tests.append(f"({test} or {value} is None)" if column.is_nullable else test)
         lines.append(f"return {format_tuple(values.values())} if {' and '.join(tests)} else None")
         return build_function("image, row", lines, {})
@@ -63,7 +45,7 @@ def find_column_copy(putback: Putback, shared_table: SharedTable, catalog: Catal
         return None
     [statement] = putback.on_update
     tree = parse_statement(statement.sql, catalog.dialect)
-    if catalog.dialect == "postgres":
+    if catalog.dialect.has_typed_casts:
         tree = tree.transform(_remove_parameter_cast)
     clauses = {name for name, value in tree.args.items() if value}
     if not isinstance(tree, exp.Update) or clauses != {"this", "expressions", "where"}:
@@ -125,7 +107,7 @@ def _list_unconstrained_columns(table: Table, catalog: Catalog) -> set[str]:
     return {
         column.name
         for column in table.columns
-        if _get_storage_test(column.declared_type, catalog.dialect)
+        if catalog.dialect.get_storage_test(column.declared_type)
         and column.name not in constrained
         and column.name.isidentifier()
         and column.name.lower() not in checks

@@ -8,7 +8,9 @@ from msgspec import structs
 
 from dejima.rules.putbacks.form import Putback
 from dejima.rules.views.visibility import DELETION, INSERTION, Cell
-from dejima.sql.catalog import Catalog, Table, Trigger
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Table, Trigger
+from dejima.sql.dialect import Dialect
 from dejima.sql.names import get_table_name
 from dejima.sql.parsing import parse_statement
 from dejima.sql.text import quote_name
@@ -17,7 +19,7 @@ from dejima.sql.tree import WRITE_TYPES, exp, get_target
 
 
 @lru_cache(1024)
-def _describe_write(sql: str, dialect: str) -> tuple[exp.Table, list[str]] | None:
+def _describe_write(sql: str, dialect: Dialect) -> tuple[exp.Table, list[str]] | None:
     """Return the target of a write, and its assigned columns, `INSERTION` or `DELETION`."""
     if not isinstance(tree := parse_statement(sql, dialect), WRITE_TYPES):
         return None
@@ -177,14 +179,16 @@ def list_cascaded_deletions(putback: Putback, catalog: Catalog) -> set[str]:
         tables.intersection_update(catalog.tables)
         if len(tables) == count:
             return tables
-        texts = [text for name in tables for text in _list_deletion_triggers(catalog.tables[name])]
+        texts = [
+            text for name in tables for text in _list_deletion_triggers(catalog.tables[name], catalog.dialect)
+        ]
 
 
-def _list_deletion_triggers(table: Table) -> Iterator[str]:
+def _list_deletion_triggers(table: Table, dialect: Dialect) -> Iterator[str]:
     """Yield their SQL. A procedural trigger without known statements may delete from each of its tables."""
     for trigger in table.triggers:
         if trigger.tables is None:
-            if "delete" in takewhile("on".__ne__, split_words(trigger.sql, "sqlite")):
+            if "delete" in takewhile("on".__ne__, split_words(trigger.sql, dialect)):
                 yield trigger.sql
         elif "delete" in trigger.events:
             yield from (*trigger.statements, *(f"DELETE FROM {quote_name(name)}" for name in trigger.tables))

@@ -8,9 +8,10 @@ import re
 
 from dejima.config.model import ColumnType
 from dejima.rules.putbacks.policy import Policy, format_policy_line
-from dejima.rules.putbacks.tables import BaseTable, is_integer_column
+from dejima.rules.putbacks.tables import BaseTable
 from dejima.rules.views.syntax import UnsupportedViewError, parse_select
-from dejima.sql.catalog import Column
+from dejima.sql.definitions import Column, is_integer_column
+from dejima.sql.dialect import Dialect
 from dejima.sql.expressions.source_text import render_sql
 from dejima.sql.tree import exp
 
@@ -55,7 +56,7 @@ def list_matching_values(condition: exp.Expr) -> list[exp.Expr] | None:
     return constants if isinstance(condition, exp.EQ | exp.In) or is_boolean_test else None
 
 
-def find_domain(table: BaseTable, column: Column, dialect: str) -> list[exp.Expr] | None:
+def find_domain(table: BaseTable, column: Column, dialect: Dialect) -> list[exp.Expr] | None:
     """Return the values that the type or a CHECK constraint of `column` permits, if they are enumerated."""
     if column.declared_type.lower().startswith("bool"):
         return [exp.false(), exp.true()]
@@ -92,7 +93,7 @@ class Inverter:
         shared_type: ColumnType,
         table: BaseTable,
         column: Column,
-        dialect: str,
+        dialect: Dialect,
         policy: Policy,
     ) -> None:
         self._name = name
@@ -110,23 +111,14 @@ class Inverter:
         )
         self._is_integral = is_integer_column(self._column) and not has_fractions
         sql = self._invert_node(output, f"{row_name}.{self._name}")
-        if sql is None or (isinstance(output.unnest(), exp.Column) and not self._needs_cast()):
+        needs_cast = self._dialect.needs_assignment_cast(self._column, self._shared_type)
+        if sql is None or (isinstance(output.unnest(), exp.Column) and not needs_cast):
             return sql
         if isinstance(output.unnest(), exp.Column) and self._shared_type is ColumnType.BOOLEAN:
             return f"CAST({sql} AS integer)"
         if is_integer_column(self._column) and has_fractions:
             return f"CAST(round({sql}) AS bigint)"
-        return f"CAST({sql} AS {self._column.declared_type})" if self._dialect == "postgres" else sql
-
-    def _needs_cast(self) -> bool:
-        """Return whether PostgreSQL would refuse to assign the shared type, or compare with it inexactly."""
-        declared_type = self._column.declared_type
-        if self._dialect != "postgres":
-            return False
-        if self._shared_type is ColumnType.TEXT:
-            return not re.fullmatch(r"text|bpchar|character( varying)?(\(\d+\))?", declared_type)
-        is_flag = self._shared_type is ColumnType.BOOLEAN and is_integer_column(self._column)
-        return is_flag or declared_type == "real"
+        return self._dialect.format_typed_value(sql, self._column.declared_type)
 
     def _render_node(self, node: exp.Expr) -> str:
         return render_sql(node, self._dialect)

@@ -8,7 +8,7 @@ from dejima.config.model import SharedTable
 from dejima.rules.putbacks.branches import Branch, Exclusion, get_aliases
 from dejima.rules.putbacks.inversion import Inverter, is_constant, is_injective, list_matching_values
 from dejima.rules.putbacks.policy import NotDerivableError, Policy, format_policy_line
-from dejima.rules.putbacks.tables import BaseTable, format_equalities, format_not_distinct, format_where
+from dejima.rules.putbacks.tables import BaseTable, format_equalities, format_where
 from dejima.rules.views.query import Source
 from dejima.sql.catalog import Catalog
 from dejima.sql.expressions.source_text import render_sql
@@ -150,7 +150,7 @@ class BranchMapping:
         output = self.branch.outputs[name]
         is_in_scope = alias is None or get_aliases(output) <= {alias}
         current = self.render_expression(output, alias) if is_in_scope else f"old.{name}"
-        return format_not_distinct(current, f"new.{name}", self.dialect)
+        return f"{current} {self.dialect.null_safe_equality} new.{name}"
 
     def add_defaults(self, table: BaseTable, values: dict[str, str]) -> dict[str, str]:
         """Return `values` plus declared defaults, or raise `NotDerivableError` if an INSERT needs more."""

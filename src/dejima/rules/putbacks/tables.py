@@ -1,22 +1,14 @@
 """Schema facts about one base table, and the text of the statements that write it."""
 
-import re
 from collections.abc import Collection, Mapping, Sequence
 
-from dejima.sql.catalog import Catalog, Column
-from dejima.sql.text import quote_name, quote_table
-
-
-def is_integer_column(column: Column) -> bool:
-    return bool(re.search(r"int(eger|[248])?\b", column.declared_type.lower()))
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Column
+from dejima.sql.text import quote_name
 
 
 def format_where(conditions: Sequence[str]) -> str:
     return f" WHERE {' AND '.join(dict.fromkeys(conditions))}" if conditions else ""
-
-
-def format_not_distinct(left: str, right: str, dialect: str) -> str:
-    return f"{left} {'IS' if dialect == 'sqlite' else 'IS NOT DISTINCT FROM'} {right}"
 
 
 class BaseTable:
@@ -24,7 +16,7 @@ class BaseTable:
 
     def __init__(self, name: str, catalog: Catalog) -> None:
         self.name = name
-        self.sql_name = quote_table(name, catalog.dialect)
+        self.sql_name = catalog.dialect.quote_table(name)
         self.definition = catalog.tables[name]
         self.columns = {column.name: column for column in self.definition.columns}
         self.former_defaults = catalog.former_defaults.get(name, {})
@@ -41,11 +33,7 @@ class BaseTable:
     def requires_value(self, column: Column) -> bool:
         """Return whether an INSERT must name `column`."""
         primary_key = self.definition.primary_key
-        is_rowid = (
-            self._catalog.dialect == "sqlite"
-            and primary_key == (column.name,)
-            and column.declared_type.lower() == "integer"
-        )
+        is_rowid = self._catalog.dialect.find_rowid_column(self.definition, ()) == column.name
         has_default = is_rowid or column.is_generated or column.default_sql is not None
         return not has_default and (not column.is_nullable or column.name in primary_key)
 

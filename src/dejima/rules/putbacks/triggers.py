@@ -5,9 +5,11 @@ from collections.abc import Iterable, Iterator
 from enum import Flag
 
 from dejima.rules.views.plan import ViewPlan
-from dejima.sql.catalog import Catalog, Table
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Table
+from dejima.sql.dialect import Dialect
 from dejima.sql.functions import split_names
-from dejima.sql.tokens import is_blank, split_tokens
+from dejima.sql.tokens import is_blank
 
 _CHANGING_VALUES = split_names(
     "'now' clock_timestamp current_timestamp gen_random_uuid localtimestamp nextval now random "
@@ -36,7 +38,7 @@ class Volatility(Flag):
     """It is just such a value, the origin, or the column's own value plus a constant."""
 
 
-def find_volatility(table: Table, column: str, statements: Iterable[str], dialect: str) -> Volatility:
+def find_volatility(table: Table, column: str, statements: Iterable[str], dialect: Dialect) -> Volatility:
     """Analyze the assignments of `column` in `statements` and in the triggers of `table`."""
     name, volatility = column.lower(), Volatility.NONE
     [default] = (
@@ -62,8 +64,8 @@ def find_volatility(table: Table, column: str, statements: Iterable[str], dialec
     return Volatility.NONE if any("select" in value for value in values) else volatility
 
 
-def _list_words(sql: str, dialect: str) -> list[str]:
-    return [token.strip('"').lower() for token in split_tokens(sql, dialect) if not is_blank(token)]
+def _list_words(sql: str, dialect: Dialect) -> list[str]:
+    return [token.strip('"').lower() for token in dialect.split_tokens(sql) if not is_blank(token)]
 
 
 def _list_assignments(words: list[str], table: Table) -> Iterator[tuple[str, list[str]]]:

@@ -5,7 +5,8 @@ from dejima.rules.putbacks.inversion import find_domain, get_truth_value, is_con
 from dejima.rules.putbacks.mapping import BranchMapping, list_equalities
 from dejima.rules.putbacks.parents import ParentWriter
 from dejima.rules.putbacks.policy import NotDerivableError
-from dejima.rules.putbacks.tables import PartialUpdate, format_equalities, is_integer_column
+from dejima.rules.putbacks.tables import PartialUpdate, format_equalities
+from dejima.sql.definitions import is_integer_column
 from dejima.sql.text import quote_name
 from dejima.sql.tree import exp
 

@@ -5,6 +5,7 @@ MIN and MAX become subqueries, which an index on the grouping columns and the ar
 
 from msgspec import Struct
 
+from dejima.config.model import ColumnType
 from dejima.rules.views.comparisons import Comparisons
 from dejima.rules.views.query import Block
 from dejima.rules.views.syntax import is_aggregate
@@ -68,13 +69,8 @@ class _QueryBuilder:
         if call.name.lower() not in ("sum", "avg"):
             return call.name.lower() in ("count", "min", "max")
         argument = next(iter(call.expressions), None)
-        if self._dialect == "sqlite":
-            return argument is not None
-        return isinstance(argument, exp.Column) and self._types[argument.name] in (
-            "smallint",
-            "integer",
-            "bigint",
-        )
+        declared_type = self._types[argument.name] if isinstance(argument, exp.Column) else None
+        return argument is not None and self._dialect.can_maintain_sum(declared_type)
 
     def build_row_query(self, outputs: list[exp.Expr], having: exp.Expr) -> str:
         *items, condition = (
@@ -106,11 +102,12 @@ class _QueryBuilder:
         if name == "count":
             return self._format_total(index)
         if name == "sum":
-            return self._format_total(
-                index + 1, "numeric" if self._types.get(argument.name) == "bigint" else "bigint"
-            )
-        dividend = self._format_total(index + 1, "numeric") + (" * 1.0" if self._dialect == "sqlite" else "")
+            is_wide = self._types.get(argument.name) == "bigint"
+            return self._format_total(index + 1, ColumnType.DECIMAL if is_wide else ColumnType.INTEGER)
+        dividend = self._format_total(index + 1, ColumnType.DECIMAL) + (
+            "" if self._dialect.has_decimal_type else " * 1.0"
+        )
         return f"{dividend} / {self._format_total(index)}"
 
-    def _format_total(self, index: int, postgres_type: str = "bigint") -> str:
-        return f":t{index}" if self._dialect == "sqlite" else f"CAST(:t{index} AS {postgres_type})"
+    def _format_total(self, index: int, total_type: ColumnType = ColumnType.INTEGER) -> str:
+        return self._dialect.format_shared_value(f":t{index}", total_type)

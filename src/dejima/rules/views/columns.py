@@ -11,7 +11,7 @@ from dejima.rules.views.query import resolve_query
 from dejima.rules.views.syntax import parse_select
 from dejima.sql.catalog import Catalog
 from dejima.sql.expressions.source_text import render_sql
-from dejima.sql.text import quote_name, quote_table
+from dejima.sql.text import quote_name
 from dejima.sql.tree import exp
 
 
@@ -38,7 +38,7 @@ def find_column_sources(sql: str, shared_table: SharedTable, catalog: Catalog) -
         if len(outputs) == len(key) and aliases == {lineage.alias}:
             signature.add((lineage.table, *(output.transform(_remove_qualifier).sql() for output in outputs)))
             tests = (f"({render_sql(output, dialect)}) = :k{index}" for index, output in enumerate(outputs))
-            source = f"{quote_table(lineage.table, dialect)} AS {quote_name(lineage.alias)}"
+            source = f"{dialect.quote_table(lineage.table)} AS {quote_name(lineage.alias)}"
             row_clauses.append((lineage.table, f"FROM {source} WHERE {' AND '.join(tests)}"))
     base_columns = tuple(
         frozenset(

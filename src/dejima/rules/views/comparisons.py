@@ -4,34 +4,17 @@ A comparison with a column applies that column's collation and, in SQLite, its a
 when there is no collation and all operands are numbers, or all are text.
 """
 
-import re
 from collections.abc import Iterator
 
 from dejima.rules.views.query import Source
-from dejima.sql.catalog import Catalog, Column
-from dejima.sql.expressions.conversion import OPAQUE, find_value_type
-from dejima.sql.text import get_affinity
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Column
 from dejima.sql.tree import exp
 
 Equalities = list[tuple[str, str, int | str]]
 """(alias, column, constant) triples."""
 
-_POSTGRES_CLASSES = {
-    "number": re.compile(r"smallint|integer|bigint|int[248]?"),
-    "text": re.compile(r"text|(character varying|varchar)(\(\d+\))?"),
-    "uuid": re.compile("uuid"),
-}
-_POSTGRES_SCALARS = re.compile(r"(time|timestamp|character|double|jsonb?|uuid|date|real|bytea)([ (].*)?")
 _ARITHMETIC = (exp.Add, exp.Sub, exp.Mul, exp.Div, exp.Mod, exp.Neg, exp.Boolean)
-
-
-def _get_column_class(column: Column, dialect: str) -> str | None:
-    if column.collation is not None or column.declared_type.lower() == "any":
-        return None
-    if dialect == "sqlite":
-        return {"text": "text", "blob": None}.get(get_affinity(column.declared_type), "number")
-    declared_type = "text" if column.is_enum else column.declared_type.lower()
-    return next((name for name, types in _POSTGRES_CLASSES.items() if types.fullmatch(declared_type)), None)
 
 
 class Comparisons:
@@ -49,7 +32,11 @@ class Comparisons:
     def _get_class(self, node: exp.Expr) -> str | None:
         if isinstance(node, exp.Column):
             column = self._columns.get((node.table, node.name))
-            return None if column is None else _get_column_class(column, self._dialect)
+            return (
+                None
+                if column is None or column.collation is not None
+                else self._dialect.get_comparison_class(column)
+            )
         if isinstance(node, exp.Literal):
             return "text" if node.is_string else "number"
         return "number" if isinstance(node, _ARITHMETIC) else None
@@ -65,7 +52,7 @@ class Comparisons:
         """Whether `expression` has the same value when its columns are replaced with bound parameters."""
         if any(self._columns[node.table, node.name].collation for node in expression.find_all(exp.Column)):
             return False
-        return self._dialect != "sqlite" or all(
+        return not self._dialect.converts_compared_values or all(
             self._are_comparable(operands)
             for operands in _find_compared_operands(expression)
             if any(isinstance(operand, exp.Column | exp.Tuple | exp.Collate) for operand in operands)
@@ -74,7 +61,7 @@ class Comparisons:
     def get_python_type(self, node: exp.Column) -> type | None:
         """Return int or str if the column's values of that type compare as they do in Python."""
         column_class = self._get_class(node)
-        if column_class is None or get_affinity(self._columns[node.table, node.name].declared_type) == "real":
+        if column_class is None or self._dialect.stores_floats(self.get_column(node)):
             return None
         return {"text": str, "number": int}.get(column_class)
 
@@ -83,16 +70,9 @@ class Comparisons:
 
     def get_value_type(self, node: exp.Column) -> str | None:
         """Return the type of the term language under which Python may read the column."""
-        python_type, declared_type = self.get_python_type(node), self.get_column(node).declared_type
-        if python_type is str:
+        if (python_type := self.get_python_type(node)) is str:
             return "text"
-        if self._dialect == "sqlite":
-            return "integer" if python_type else OPAQUE
-        if python_type or declared_type == "boolean":
-            return find_value_type(declared_type, self._dialect)
-        if re.fullmatch(r"numeric(\(.*\))?", declared_type):
-            return "numeric"
-        return OPAQUE if _POSTGRES_SCALARS.fullmatch(declared_type) else None
+        return self._dialect.get_term_type(self.get_column(node), is_integer=python_type is int)
 
     def match_equality(self, condition: exp.Expr) -> list[tuple[str, str]]:
         """Return the two (alias, column) that `condition` equates as Python would, or none."""

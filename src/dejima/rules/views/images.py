@@ -10,11 +10,12 @@ from msgspec import Struct
 
 from dejima.rules.views.comparisons import Comparisons
 from dejima.rules.views.query import Block, Source
-from dejima.sql.catalog import Catalog, Column, Table
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Table
 from dejima.sql.expressions.conversion import TermConverter, TypedTerm, read_column
 from dejima.sql.expressions.source_text import render_sql
 from dejima.sql.expressions.terms import Term
-from dejima.sql.text import get_affinity, quote_name
+from dejima.sql.text import quote_name
 from dejima.sql.tree import exp
 
 ImageColumn = tuple[int, str]
@@ -91,8 +92,7 @@ def plan_branch(block: Block, outputs: list[exp.Expr], catalog: Catalog) -> Bran
 
 
 def _has_identity(catalog: Catalog, name: str) -> bool:
-    """Every SQLite table has a rowid or a primary key."""
-    return catalog.dialect == "sqlite" or bool(catalog.tables[name].primary_key)
+    return catalog.dialect.has_row_ids or bool(catalog.tables[name].primary_key)
 
 
 def _inline_semijoins(block: Block) -> tuple[list[Source], list[exp.Expr]]:
@@ -209,7 +209,7 @@ class _BranchPlanner:
 
         items: dict[str, list[str]] = {}
         for location, column in columns.items():
-            value = _format_input(names[location], comparisons.get_column(column), dialect)
+            value = dialect.format_image_value(f":{names[location]}", comparisons.get_column(column))
             items.setdefault(column.table, []).append(f"{value} AS {quote_name(column.name)}")
         sources = ", ".join(f"(SELECT {', '.join(values)}) AS {alias}" for alias, values in items.items())
         sql, converter = render_sql(node, dialect), TermConverter(dialect, resolve_input)
@@ -218,12 +218,3 @@ class _BranchPlanner:
         else:
             term = converter.convert_output(node)
         return RowExpression(tuple(columns), f"SELECT {sql}{sources and ' FROM '}{sources}", term)
-
-
-def _format_input(name: str, column: Column, dialect: str) -> str:
-    """Return the parameter `name` with the type of `column`."""
-    if dialect == "postgres":
-        return f"CAST(:{name} AS {column.declared_type})"
-    if get_affinity(column.declared_type) == "real":  # An image can have the default of one as an integer.
-        return f"iif(typeof(:{name}) = 'integer', :{name} + 0.0, :{name})"
-    return f":{name}"

@@ -13,12 +13,12 @@ from msgspec import Struct
 from dejima.config.model import ColumnType, SharedTable
 from dejima.errors import ConfigurationError
 from dejima.rules.views.aggregates import Aggregation, plan_aggregation
-from dejima.rules.views.clock import check_clock_literals, find_time_inputs
-from dejima.rules.views.coercions import coerce_outputs
+from dejima.rules.views.clock import find_time_inputs
 from dejima.rules.views.comparisons import Comparisons
-from dejima.rules.views.determinism import RunQuery, check_determinism, is_summation
+from dejima.rules.views.determinism import check_determinism
 from dejima.rules.views.differences import filter_operands
 from dejima.rules.views.images import Branch, Guard, find_guards, includes_unique_key, plan_branch
+from dejima.rules.views.inspection import ViewInspector
 from dejima.rules.views.lineage import Lineage, trace_query
 from dejima.rules.views.memberships import rewrite_memberships
 from dejima.rules.views.private_data import (
@@ -29,7 +29,8 @@ from dejima.rules.views.private_data import (
 )
 from dejima.rules.views.query import Block, Query, resolve_query
 from dejima.rules.views.syntax import UnsupportedViewError, parse_select
-from dejima.sql.catalog import Catalog, format_parameter
+from dejima.sql.catalog import Catalog
+from dejima.sql.dialect import Dialect
 from dejima.sql.expressions.source_text import render_sql
 from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tree import exp
@@ -59,6 +60,7 @@ class Dependency(Struct):
 
 
 class ViewPlan(Struct):
+    dialect: Dialect
     sql: str
     """The view as written."""
     columns: tuple[str, ...]
@@ -90,7 +92,7 @@ class ViewPlan(Struct):
     time_inputs: frozenset[tuple[str, str]] = frozenset()
     """The (table, column) pairs whose text the view converts to a date or a time."""
     key_types: dict[str, str] = {}
-    """On PostgreSQL, the type of each key column that can have a fraction."""
+    """See `ViewInspector.fetch_key_types`."""
     copies_rows: bool = False
     """Although the view has `dependencies`, each of its rows only repeats columns of one base row."""
 
@@ -105,7 +107,7 @@ class ViewPlan(Struct):
         tests = {
             name: "IS NULL"
             if index in null_indexes
-            else f"= {format_parameter(f':k{index}', self.key_types.get(name, ''), 'postgres')}"
+            else f"= {self.dialect.format_key_value(f':k{index}', self.key_types.get(name, ''))}"
             for index, name in enumerate(columns)
         }
         source = (
@@ -116,33 +118,33 @@ class ViewPlan(Struct):
 
 
 def compile_view(
-    sql: str, shared_table: SharedTable, catalog: Catalog, run_query: RunQuery, file: str, key: str
+    sql: str, shared_table: SharedTable, inspector: ViewInspector, file: str, key: str
 ) -> ViewPlan:
     """Validate `sql` as a definition of `shared_table`. `file` and `key` locate a `ConfigurationError`."""
+    catalog = inspector.catalog
     try:
         tree, text = parse_select(sql, catalog.dialect)
         query = resolve_query(tree, catalog)
         _check_columns(query, shared_table)
-        check_determinism(tree, query, catalog, run_query)
-        if catalog.dialect == "postgres":
-            check_clock_literals(text, query, catalog, run_query)
+        check_determinism(tree, query, inspector)
+        inspector.check_view(text, tree, query)
     except UnsupportedViewError as error:
         raise ConfigurationError(file, key, error.cause, error.fix) from None
-    if catalog.dialect == "postgres":
-        coerce_outputs(query, run_query)
+    inspector.coerce_outputs(query)
     indexes = find_output_indexes(query, shared_table)
     columns = tuple(shared_table.columns)
     scan_sql = _select_columns(text, columns)
-    plan = ViewPlan(text, columns, scan_sql, _plan_branches(query, list(indexes.values()), catalog), [])
+    plan = ViewPlan(
+        catalog.dialect, text, columns, scan_sql, _plan_branches(query, list(indexes.values()), catalog), []
+    )
     if plan.branches:
         plan.has_unique_key = _has_unique_key(plan.branches, shared_table, catalog)
         plan.row_tables = frozenset(branch.join[0].table for branch in plan.branches)
     else:
-        _plan_queries(plan, tree, query, indexes, shared_table, catalog)
+        _plan_queries(plan, tree, query, indexes, shared_table, inspector)
         plan.row_tables = frozenset(each.table for each in plan.dependencies if each.identifying_columns)
-    plan.time_inputs = find_time_inputs(query, catalog)
-    if catalog.dialect == "postgres":
-        plan.key_types = _fetch_float_key_types(scan_sql, shared_table, run_query)
+    plan.time_inputs = find_time_inputs(query, inspector)
+    plan.key_types = inspector.fetch_key_types(scan_sql, shared_table)
     plan.numeric_columns = frozenset(
         name
         for name, index in indexes.items()
@@ -170,16 +172,6 @@ def compile_view(
     keyed += (lineage for lineage in lineages if _list_key_inputs(lineage, key_indexes))
     plan.has_private_data = any(has_private_data(lineage, query, catalog) for lineage in keyed)
     return plan
-
-
-def _fetch_float_key_types(scan_sql: str, shared_table: SharedTable, run_query: RunQuery) -> dict[str, str]:
-    """`coalesce` reduces a domain to its base type."""
-    sql = "SELECT CAST(pg_typeof(coalesce((SELECT {} FROM ({}) AS typed WHERE FALSE), NULL)) AS text)"
-    return {
-        name: run_query(sql.format(quote_name(name), scan_sql))[0][0]
-        for name in shared_table.key
-        if shared_table.columns[name] in (ColumnType.FLOAT, ColumnType.DECIMAL)
-    }
 
 
 def find_output_indexes(query: Query, shared_table: SharedTable) -> dict[str, int]:
@@ -215,12 +207,13 @@ def _plan_queries(
     query: Query,
     indexes: dict[str, int],
     shared_table: SharedTable,
-    catalog: Catalog,
+    inspector: ViewInspector,
 ) -> None:
     """Complete the `plan` of a view that cannot be computed from row images."""
+    catalog = inspector.catalog
     key_indexes = {name: indexes[name] for name in shared_table.key}
     plan.dependencies = dependencies = [
-        _plan_dependency(lineage, tree, key_indexes, catalog, query if _merges_rows(query, tree) else None)
+        _plan_dependency(lineage, tree, key_indexes, inspector, query if _merges_rows(query, tree) else None)
         for lineage in trace_query(query)
     ]
     for dependency in dependencies:
@@ -230,7 +223,7 @@ def _plan_queries(
         plan.distinct_key = shared_table.key
     plan.copies_rows = _copies_rows(query)
     rewritten = rewrite_memberships(tree, catalog)
-    if catalog.dialect == "postgres" and len(query.blocks) > 1 and tree.find(exp.Except):
+    if inspector.needs_filtered_differences and len(query.blocks) > 1 and tree.find(exp.Except):
         plan.rewrite_view = partial(filter_operands, rewritten or tree, query, indexes, catalog)
     elif rewritten:
         plan.rewrite_view = lambda _: render_sql(rewritten, catalog.dialect)
@@ -309,14 +302,11 @@ def _has_unique_key(branches: list[Branch], shared_table: SharedTable, catalog: 
     return len(branches) == 1 and includes_unique_key(key_columns, table)
 
 
-def _list_used_columns(lineage: Lineage, tree: exp.Expr, catalog: Catalog) -> list[str]:
-    """In SQLite, a sum of floats and the first row of a subquery also depend on the order of an index."""
+def _list_used_columns(lineage: Lineage, tree: exp.Expr, inspector: ViewInspector) -> list[str]:
     columns = _find_columns(tree, lineage.alias)
-    if catalog.dialect == "sqlite" and any(
-        is_summation(node) or (isinstance(node, exp.Subquery) and node.arg_key != "query" and not node.alias)
-        for node in tree.walk()
-    ):
-        columns += [name for index in catalog.tables[lineage.table].indexes for name in index.columns if name]
+    if inspector.depends_on_index_order(tree):
+        indexes = inspector.catalog.tables[lineage.table].indexes
+        columns += [name for index in indexes for name in index.columns if name]
     return sorted(set(columns))
 
 
@@ -357,9 +347,10 @@ def _plan_dependency(
     lineage: Lineage,
     tree: exp.Expr,
     key_indexes: dict[str, int],
-    catalog: Catalog,
+    inspector: ViewInspector,
     merging_query: Query | None,
 ) -> Dependency:
+    catalog = inspector.catalog
     comparisons = Comparisons(lineage.inner_sources, catalog)
     outputs = {
         name: output.unnest()
@@ -373,7 +364,7 @@ def _plan_dependency(
     return Dependency(
         table=lineage.table,
         guards=find_guards(lineage.conditions, [lineage.alias], comparisons),
-        used_columns=_list_used_columns(lineage, tree, catalog),
+        used_columns=_list_used_columns(lineage, tree, inspector),
         key_columns=tuple(outputs),
         row_columns=[equal_columns[column] for column in columns] if is_direct else None,
         join_columns=[equal_columns[column] for column in columns if column[0] != lineage.alias],

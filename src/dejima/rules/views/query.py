@@ -283,3 +283,13 @@ def _describe_subquery(node: exp.Expr, query: Query) -> Subquery:
     while isinstance(ancestor, exp.And | exp.Paren):
         ancestor = ancestor.parent
     return Subquery(query, operands, isinstance(ancestor, exp.Where))
+
+
+def get_sources(query: Query) -> dict[str, Source]:
+    """Return the sources of `query` and of its subqueries, each of which has its own alias."""
+    return {
+        source.alias: source
+        for each in list_queries(query)
+        for block in each.blocks
+        for source in block.sources
+    }

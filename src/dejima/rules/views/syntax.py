@@ -1,13 +1,8 @@
 """Parses a view so that its parts render back with the same meaning, and refuses unsupported SQL."""
 
+from dejima.sql.dialect import Dialect
 from dejima.sql.errors import StatementError
-from dejima.sql.functions import (
-    AGGREGATES,
-    DETERMINISTIC_FUNCTIONS,
-    SQLITE_CLOCK_ARGUMENTS,
-    SQLITE_TIME_FUNCTIONS,
-    split_names,
-)
+from dejima.sql.functions import AGGREGATES, CLOCK_ARGUMENTS, TIME_FUNCTIONS, split_names
 from dejima.sql.parsing import parse_sql
 from dejima.sql.tokens import split_statements
 from dejima.sql.tree import exp
@@ -30,7 +25,7 @@ _SUPPORTED_NODES = split_names(
 )
 
 
-def parse_select(sql: str, dialect: str) -> tuple[exp.Expr, str]:
+def parse_select(sql: str, dialect: Dialect) -> tuple[exp.Expr, str]:
     """Return the tree of one SELECT with normalized names, and its text without a trailing semicolon."""
     statements = split_statements(sql, dialect)
     try:
@@ -59,10 +54,10 @@ def _remove_join_parentheses(select: exp.Select) -> None:
         select.set("joins", joins)
 
 
-def _validate_node(node: exp.Expr, dialect: str) -> None:
+def _validate_node(node: exp.Expr, dialect: Dialect) -> None:
     is_supported = node.key in _SUPPORTED_NODES
     if isinstance(node, exp.Anonymous):
-        names = DETERMINISTIC_FUNCTIONS[dialect] | {"all", "any"}
+        names = dialect.deterministic_functions | {"all", "any"}
         is_supported = node.name.lower() in names and not _reads_clock(node)
     elif isinstance(node, exp.Join):
         is_supported = node.side in ("", "LEFT")
@@ -70,7 +65,7 @@ def _validate_node(node: exp.Expr, dialect: str) -> None:
         is_supported = not node.args.get("on")
     if is_supported:
         return
-    sql = node.sql(dialect).strip()
+    sql = node.sql(dialect.grammar_name).strip()
     if isinstance(node, exp.Func):
         raise UnsupportedViewError(
             f"{sql} is not a known deterministic function", "store its value in a column and share the column"
@@ -83,12 +78,12 @@ def _validate_node(node: exp.Expr, dialect: str) -> None:
 
 def _reads_clock(call: exp.Anonymous) -> bool:
     name = call.name.lower()
-    if name not in SQLITE_TIME_FUNCTIONS:
+    if name not in TIME_FUNCTIONS:
         return False
     arguments = call.expressions[1:] if name == "strftime" else call.expressions
     if not arguments or (arguments[0].is_string and arguments[0].name.lower().startswith("subsec")):
         return True
-    return any(literal.name.lower() in SQLITE_CLOCK_ARGUMENTS for literal in call.find_all(exp.Literal))
+    return any(literal.name.lower() in CLOCK_ARGUMENTS for literal in call.find_all(exp.Literal))
 
 
 def is_aggregate(node: exp.Expr) -> bool:

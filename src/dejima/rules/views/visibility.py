@@ -4,7 +4,8 @@ from collections.abc import Iterator
 
 from dejima.rules.views.images import Branch, ImageColumn, JoinedTable, RowExpression
 from dejima.rules.views.plan import ViewPlan
-from dejima.sql.catalog import Catalog, Table
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Table
 
 Cell = tuple[str, str]
 """A base table, and one of its columns, `INSERTION` or `DELETION`."""

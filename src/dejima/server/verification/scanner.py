@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, suppress
 from typing import Any
 
+from dejima.backends.connect import connect_snapshot
 from dejima.engine.copies.range_digests import RangeSummary
 from dejima.engine.copies.read_snapshots import ReadSnapshot
 from dejima.engine.copies.scans import ScanError, ScanPriority, ViewScan
@@ -74,7 +75,9 @@ class _Calls:
 
     def connect_database(self, database_url: str) -> None:
         self.disconnect_database()
-        self._snapshot = self._resources.enter_context(closing(ReadSnapshot(database_url, {})))
+        self._snapshot = self._resources.enter_context(
+            closing(ReadSnapshot(connect_snapshot(database_url), {}))
+        )
 
     def open_snapshot(self) -> None:
         self._snapshot.get_applied_position()

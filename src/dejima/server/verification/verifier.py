@@ -3,7 +3,7 @@
 import asyncio
 from contextlib import nullcontext
 
-from dejima.backends.connect import get_dialect
+from dejima.backends.connect import select_system
 from dejima.config.launch import PeerLaunch
 from dejima.config.model import Group
 from dejima.engine.copies.comparison import TableReport
@@ -24,8 +24,9 @@ class Verifier:
         self._tasks: dict[Proposal, asyncio.Task[None]] = {}
         self._driver = driver
         self._barrier_lock = asyncio.Lock()
-        # A PostgreSQL query that starts while another has all workers stays on one core until it ends.
-        scan_lock = asyncio.Lock() if get_dialect(launch.database_url) == "postgres" else nullcontext()
+        scan_lock = (
+            asyncio.Lock() if select_system(launch.database_url).has_parallel_queries else nullcontext()
+        )
         find_view = peer.reconfiguration.find_view
         self._responders = [
             Responder(

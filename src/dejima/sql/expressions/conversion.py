@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 from functools import reduce
 from typing import NamedTuple
 
+from dejima.sql.dialect import Dialect
 from dejima.sql.expressions.terms import NULL, UNKNOWN, Term
 from dejima.sql.tree import exp
 
@@ -14,23 +15,6 @@ INTEGER_TYPES = ("int2", "int4", "integer")
 """By increasing width."""
 
 _MAX_NODE_DEPTH = 100
-_TEXT_PATTERN = r"text|(varchar|character varying)(\(\d+\))?"
-_TYPE_PATTERNS = {
-    "sqlite": {
-        "integer": r"(small|big)?int(eger|[248])?",
-        "text": _TEXT_PATTERN,
-        "boolean": "bool(ean)?",
-        "float": "real|float|double( precision)?",
-    },
-    "postgres": {
-        "int2": "smallint|int2",
-        "int4": "int(eger|4)?",
-        "integer": "bigint|int8",
-        "text": _TEXT_PATTERN,
-        "boolean": "bool(ean)?",
-        "float": "float8|double precision",
-    },
-}
 _VARIADIC_FUNCTIONS = {
     **{name: name for name in ("coalesce", "least", "greatest")},
     "ifnull": "coalesce",
@@ -50,9 +34,9 @@ class TypedTerm(NamedTuple):
 _UNKNOWN = TypedTerm(UNKNOWN)
 
 
-def find_value_type(declared_type: str, dialect: str) -> str | None:
+def find_value_type(declared_type: str, dialect: Dialect) -> str | None:
     """Return the type of the term language whose values `declared_type` stores exactly, if there is one."""
-    patterns = _TYPE_PATTERNS[dialect].items()
+    patterns = dialect.value_type_patterns.items()
     return next((name for name, pattern in patterns if re.fullmatch(pattern, declared_type.lower())), None)
 
 
@@ -94,7 +78,7 @@ def _combine_operands(term: Term, operands: Iterable[TypedTerm]) -> TypedTerm:
 
 
 class TermConverter:
-    def __init__(self, dialect: str, resolve_input: Callable[[exp.Expr], TypedTerm | None]) -> None:
+    def __init__(self, dialect: Dialect, resolve_input: Callable[[exp.Expr], TypedTerm | None]) -> None:
         """`resolve_input` returns the term of a node that is a column or a parameter."""
         self._dialect = dialect
         self._resolve_input = resolve_input
@@ -106,7 +90,7 @@ class TermConverter:
     def convert_output(self, node: exp.Expr) -> Term:
         """Return the term of the value that the database returns for `node`."""
         term, value_type = self._convert_operand(node)
-        return ("bit", term) if (value_type, self._dialect) == ("boolean", "sqlite") else term
+        return ("bit", term) if value_type == "boolean" and not self._dialect.has_boolean_type else term
 
     def _convert_operand(self, node: exp.Expr) -> TypedTerm:
         converted = self._convert_value(node)
@@ -124,7 +108,7 @@ class TermConverter:
                 return self._convert_literal(node)
             case exp.Case():
                 return self._convert_case(node)
-            case exp.Cast() if self._dialect == "postgres" and not node.to.expressions:
+            case exp.Cast() if self._dialect.has_typed_casts and not node.to.expressions:
                 return self._convert_cast(node)
             case exp.Anonymous(expressions=[argument]) if node.name.lower() == "round":
                 term, value_type = self._convert_operand(argument)
@@ -146,19 +130,17 @@ class TermConverter:
             return TypedTerm(("constant", node.to_py()), "text" if node.is_string else "boolean")
         text = f"-{node.this.name}" if isinstance(node, exp.Neg) else node.name
         if re.fullmatch(r"-?[0-9]{1,18}", text):
-            is_narrow = self._dialect == "postgres" and -(2**31) <= int(text) < 2**31
-            return TypedTerm(("constant", int(text)), "int4" if is_narrow else "integer")
+            return TypedTerm(("constant", int(text)), self._dialect.get_integer_literal_type(int(text)))
         if not re.fullmatch(r"-?[0-9]{1,7}\.[0-9]{1,8}", text):
             return _UNKNOWN
-        if self._dialect == "sqlite":
+        if not self._dialect.has_decimal_type:
             return TypedTerm(("constant", float(text)), "float")
         return TypedTerm(("numeric", ("constant", text)), "numeric")
 
     def _convert_cast(self, node: exp.Cast) -> TypedTerm:
         term, operand_type = self._convert_operand(node.this)
-        value_type = (
-            "numeric" if node.is_type("decimal") else find_value_type(node.to.sql("postgres"), "postgres")
-        )
+        type_name = node.to.sql(self._dialect.grammar_name)
+        value_type = "numeric" if node.is_type("decimal") else find_value_type(type_name, self._dialect)
         is_rounded = operand_type == "numeric" and value_type in INTEGER_TYPES
         return TypedTerm(cast_term(("round", term) if is_rounded else term, value_type), value_type)
 

@@ -12,6 +12,7 @@ from typing import Any
 from sqlglot import Dialect, Parser, exp
 
 from dejima.sql.grammar import get_parser_class
+from dejima.sql.syntax import Syntax
 
 _Path = tuple[tuple[str, int | None], ...]
 """The argument name and the list index of each step from a node to a descendant."""
@@ -55,9 +56,9 @@ def _record_span(parse_rule: Callable[..., Any]) -> Callable[..., Any]:
 
 
 @cache
-def get_recording_parser_class(dialect: str) -> type[Parser]:
+def get_recording_parser_class(syntax: Syntax) -> type[Parser]:
     """Return a parser whose trees `render_sql` renders from their source text."""
-    base = get_parser_class(dialect)
+    base = get_parser_class(syntax)
 
     def parse(parser: Any, tokens: Any, sql: str) -> Any:
         parser.spans = {}
@@ -115,8 +116,8 @@ def _join_pieces(pieces: Iterator[str]) -> str:
 
 
 @cache
-def _get_generator_class(dialect: str) -> Any:
-    base = Dialect.get_or_raise(dialect).generator_class
+def _get_generator_class(syntax: Syntax) -> Any:
+    base = Dialect.get_or_raise(syntax.grammar_name).generator_class
 
     def sql(generator: Any, node: Any, key: str | None = None, comment: bool = True) -> str:
         template = node.meta.get(_TEMPLATE) if key is None and isinstance(node, exp.Expr) else None
@@ -130,7 +131,7 @@ def _get_generator_class(dialect: str) -> Any:
     return type("SourceGenerator", (base,), {"sql": sql})
 
 
-def render_sql(node: exp.Expr, dialect: str) -> str:
+def render_sql(node: exp.Expr, syntax: Syntax) -> str:
     """Return the SQL of `node`. Only clauses, columns and nodes that no parser created are generated."""
-    text: str = _get_generator_class(dialect)(dialect=dialect, comments=False).generate(node)
+    text: str = _get_generator_class(syntax)(dialect=syntax.grammar_name, comments=False).generate(node)
     return text

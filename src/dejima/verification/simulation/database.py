@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from dejima.backends.connect import MEMORY_URL, open_database
 from dejima.config.model import Alliance, PeerConfig
+from dejima.engine.adapter import Adapter
 from dejima.engine.chunks.encoding import iterate_operations
-from dejima.engine.interface import Commit, Database, Trial, TrialRequest
+from dejima.engine.interface import Commit, Trial, TrialRequest
 from dejima.protocol.membership.plan import Files
 from dejima.verification.simulation.scheduler import Scheduler, ViolationError
 
@@ -89,9 +90,9 @@ class ObservedDatabase:
     def __getattr__(self, name: str) -> Any:
         return getattr(self.storage.adapter, name)
 
-    def reopen(self, alliance: Alliance, config: PeerConfig) -> Database:
+    def reopen(self, alliance: Alliance, config: PeerConfig) -> Adapter:
         self.storage.compile_shares(alliance, config)
-        return cast(Database, self)
+        return cast(Adapter, self)
 
     def close(self) -> None:
         """The contents are in memory and must outlive a reopening, so `storage` stays open."""

@@ -4,8 +4,8 @@ from collections.abc import Callable, Iterator
 from typing import Generic, cast
 
 from dejima.backends.sqlite.database import SqliteDatabase
+from dejima.backends.sqlite.snapshot_connection import scan_sqlite_results
 from dejima.config.model import Alliance, PeerConfig, SharedTable
-from dejima.engine.copies.read_snapshots import scan_sqlite_results
 from dejima.engine.copies.scans import (
     InlineScan,
     MigrationVerdict,

@@ -18,6 +18,7 @@ from msgspec import json
 
 from dejima.backends.postgresql.apply.sequences import SEQUENCE_TABLE
 from dejima.backends.postgresql.catalog.tables import StoredTable
+from dejima.backends.postgresql.dialect import POSTGRESQL_DIALECT
 from dejima.backends.postgresql.schema.indexes import INDEX_TABLE
 from dejima.backends.postgresql.schema.triggers import EXECUTE_FUNCTION
 from dejima.backends.postgresql.trials.notifications import build_send_statement
@@ -262,7 +263,7 @@ class _KeylessTablePlanner:
 class _TablePlanner:
     def __init__(self, table: StoredTable) -> None:
         columns = table.layout.columns
-        schema = TableSchema(table.definition, columns, "postgres")
+        schema = TableSchema(table.definition, columns, POSTGRESQL_DIALECT)
         unique_inputs = {name for index in schema.unique_indexes for name in schema.list_index_inputs(index)}
         self._get_unique_inputs = build_getter(columns, unique_inputs)
         self._get_identity = build_getter(columns, table.layout.identity)

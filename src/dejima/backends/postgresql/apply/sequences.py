@@ -19,6 +19,7 @@ from dejima.backends.postgresql.catalog.tables import StoredTable
 from dejima.backends.postgresql.connection import Connection
 from dejima.backends.postgresql.errors import STORED_KEY_MESSAGE, ServerError
 from dejima.backends.postgresql.lock_timeouts import execute_with_lock_timeout
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.engine.backend import Operation
 from dejima.engine.interface import Accepted, Commit, Step, StepResult
 from dejima.errors import StorageError
@@ -327,7 +328,7 @@ class SequenceTracker:
 
     def observe_sql(self, sql: str) -> None:
         """Add the sequences that `sql` may advance to `logged_names`."""
-        words = set(split_words(sql))
+        words = set(split_words(sql, POSTGRESQL_SYNTAX))
         if "nextval" in words:
             self.logged_names.update(self._list_drawn_sequences(sql))
         if {"update", "default"} <= words:

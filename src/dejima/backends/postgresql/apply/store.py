@@ -11,6 +11,7 @@ from typing import NamedTuple, cast
 
 from msgspec import json
 
+from dejima.backends.postgresql import takeover
 from dejima.backends.postgresql.apply.expiry import RowExpiry
 from dejima.backends.postgresql.apply.key_filter import KeyFilter
 from dejima.backends.postgresql.apply.prepared import DELETE_MARKER_SQL, PreparedTransactions
@@ -38,7 +39,8 @@ from dejima.engine.commits.metadata import FEED_SCHEMAS, MIGRATION_RECORDS, TIME
 from dejima.engine.interface import Commit, Operations
 from dejima.engine.migrations.steps import NewMigration
 from dejima.errors import DatabaseUnavailableError, LogGapError, StorageError
-from dejima.sql.catalog import NOTIFICATION_TABLE, Table
+from dejima.sql.catalog import NOTIFICATION_TABLE
+from dejima.sql.definitions import Table
 
 RETRY_INTERVAL_SECONDS = 0.2
 _REFUSAL_CLASSES = ("22", "23", "42", "55")
@@ -435,8 +437,11 @@ class PostgresqlStore:
     def list_tables(self) -> list[Table]:
         return [table.definition for table in self._tables.values()]
 
-    def list_view_definitions(self) -> dict[str, list[str]]:
-        return {}  # The log records only SQLite definitions.
+    def get_send_time(self) -> float:
+        return self.connection.send_time
+
+    def end_lock_holder(self) -> None:
+        takeover.end_lock_holder(self.url)
 
     def reserve_keys(self, operations: Operations) -> None:
         self.sequences.replay_values(operations, self.connection)

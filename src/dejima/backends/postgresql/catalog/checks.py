@@ -4,10 +4,11 @@ import re
 from collections.abc import Set
 from itertools import pairwise
 
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.sql.errors import StatementError
 from dejima.sql.functions import split_names
 from dejima.sql.parsing import parse_statement
-from dejima.sql.tokens import is_blank, split_tokens, split_words
+from dejima.sql.tokens import is_blank, split_words
 from dejima.sql.tree import exp
 
 _CLOCK_PATTERN = re.compile(
@@ -39,13 +40,15 @@ def reads_changing_input(sql: str) -> bool:
 
 def _normalize_sql(sql: str) -> str:
     """Return the tokens of `sql` without quoted ones, in lower case and separated by one space."""
-    tokens = (token for token in split_tokens(sql, "postgres") if not (is_blank(token) or token[-1] in "'\""))
+    tokens = (
+        token for token in POSTGRESQL_SYNTAX.split_tokens(sql) if not (is_blank(token) or token[-1] in "'\"")
+    )
     return " ".join(tokens).lower()
 
 
 def can_become_false(condition_sql: str, unstable_functions: Set[str]) -> bool:
     """Return whether a row can satisfy `condition_sql` at one time and violate it later."""
-    words = split_words(condition_sql)
+    words = split_words(condition_sql, POSTGRESQL_SYNTAX)
     calls = {word for word, following in pairwise(words) if following == "("}
     if _UNORDERED_INPUT_PATTERN.search(_normalize_sql(condition_sql)) or calls & unstable_functions:
         return True
@@ -54,7 +57,7 @@ def can_become_false(condition_sql: str, unstable_functions: Set[str]) -> bool:
     if not reads_changing_input(condition_sql):
         return False
     try:
-        return -1 in _get_trend(parse_statement(f"SELECT {condition_sql}", "postgres").expressions[0])
+        return -1 in _get_trend(parse_statement(f"SELECT {condition_sql}", POSTGRESQL_SYNTAX).expressions[0])
     except StatementError:
         return True
 

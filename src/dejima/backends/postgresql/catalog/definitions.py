@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterator, Mapping
 from functools import cache
 from typing import TYPE_CHECKING
 
+from dejima.engine.definitions import Definitions
+
 if TYPE_CHECKING:
     from dejima.backends.postgresql.connection import Session
 
@@ -41,8 +43,6 @@ FROM relation JOIN pg_class USING (oid) WHERE relkind = 'v'"""
 _IGNORED_TEXT_PATTERN = re.compile(r"('[^']*')| NOT VALID$|\s")
 _PARTITION_BOUND_PATTERN = re.compile(r"CHECK \(+(satisfies_hash_partition\(|(.+) IS NOT NULL\) AND \(+\2)")
 """The constraint that DETACH PARTITION CONCURRENTLY adds. A replay runs a plain DETACH, which adds none."""
-
-Definitions = Mapping[str, list[str] | None]
 
 
 def read_definitions(session: "Session", names_by_oid: Mapping[int, str]) -> dict[str, list[str]]:

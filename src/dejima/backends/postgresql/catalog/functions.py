@@ -6,11 +6,13 @@ from itertools import pairwise
 from typing import Any
 
 from dejima.backends.postgresql.catalog.checks import reads_changing_input
+from dejima.backends.postgresql.catalog.plpgsql import extract_statements
+from dejima.backends.postgresql.dialect import POSTGRESQL_DIALECT
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.sql.catalog import Catalog
 from dejima.sql.errors import StatementError
 from dejima.sql.names import NameResolver
 from dejima.sql.parsing import parse_statement
-from dejima.sql.plpgsql import extract_statements
 from dejima.sql.tokens import split_words
 from dejima.sql.tree import exp
 
@@ -45,7 +47,7 @@ class AccessGraph:
             self._add_function(function, declared.get(function.proname))
 
     def _add_function(self, function: Any, declared_tables: Sequence[str] | None) -> None:
-        words = split_words(function.body)
+        words = split_words(function.body, POSTGRESQL_SYNTAX)
         is_readable = function.lanname in ("sql", "plpgsql") and "execute" not in words
         has_handler = re.search(r"\bexception\s+(when|--|/\*)", function.body, re.IGNORECASE) is not None
         if has_handler or declared_tables is not None or not is_readable or "variable_conflict" in words:
@@ -67,7 +69,7 @@ class AccessGraph:
             self._opaque_functions.add(function.proname)
 
     def _find_references(self, sql: str, has_handler: bool = False) -> Iterator[_Node]:
-        words = ["", "", *split_words(sql), ""]
+        words = ["", "", *split_words(sql, POSTGRESQL_SYNTAX), ""]
         observes_conflicts = has_handler or "conflict" in words
         for qualifier, previous, word, following in zip(words, words[1:], words[2:], words[3:], strict=False):
             if following == "(" and word in self.function_names:
@@ -88,9 +90,9 @@ class AccessGraph:
         statements = extract_statements(body, lambda sql: any(self._find_references(sql)))
         if not statements or function_name in self._procedural_functions:
             return ()
-        resolver = NameResolver(Catalog("postgres", {}))
+        resolver = NameResolver(Catalog(POSTGRESQL_DIALECT, {}))
         try:
-            trees = [parse_statement(sql, "postgres") for sql in statements]
+            trees = [parse_statement(sql, POSTGRESQL_SYNTAX) for sql in statements]
         except StatementError:
             return ()
         nodes = [node for tree in trees for node in tree.walk() if not isinstance(node.parent, exp.Lock)]
@@ -100,7 +102,9 @@ class AccessGraph:
             node.name.lower() for node in nodes if isinstance(node, exp.Anonymous)
         } & self.function_names
         references = set(self._find_references(body))
-        if "table" not in split_words(body):  # The parser may read the command TABLE as an aliased column.
+        if "table" not in split_words(
+            body, POSTGRESQL_SYNTAX
+        ):  # The parser may read the command TABLE as an aliased column.
             references -= self._find_homonyms(nodes)
         return tuple(statements) if names == {name for _, name in references} else ()
 

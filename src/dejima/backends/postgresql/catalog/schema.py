@@ -12,21 +12,20 @@ from psycopg.rows import kwargs_row
 from dejima.backends.postgresql.catalog import queries
 from dejima.backends.postgresql.catalog.checks import can_become_false
 from dejima.backends.postgresql.catalog.definition_variants import list_variants
-from dejima.backends.postgresql.catalog.definitions import (
-    VIEW_PREFIX,
-    Definitions,
-    list_instructions,
-    read_definitions,
-)
+from dejima.backends.postgresql.catalog.definitions import VIEW_PREFIX, list_instructions, read_definitions
 from dejima.backends.postgresql.catalog.former_defaults import read_former_defaults
 from dejima.backends.postgresql.catalog.functions import AccessGraph
+from dejima.backends.postgresql.catalog.plpgsql import list_assigned_columns, list_returned_values
 from dejima.backends.postgresql.catalog.tables import StoredTable
 from dejima.backends.postgresql.connection import Connection, Session
+from dejima.backends.postgresql.dialect import POSTGRESQL_DIALECT
 from dejima.backends.postgresql.schema.enum_labels import list_missing_label_renames, read_labels
 from dejima.backends.postgresql.schema.replaced_columns import list_missing_replacements, read_column_counts
 from dejima.backends.postgresql.schema.table_identities import list_missing_renames, read_identities
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.backends.postgresql.trials.origin import KEY_LENGTH, read_origin_readers
 from dejima.config.model import PeerConfig
+from dejima.engine.definitions import Definitions
 from dejima.engine.migrations.table_selection import (
     TableGraph,
     list_view_queries,
@@ -34,8 +33,8 @@ from dejima.engine.migrations.table_selection import (
     select_managed_tables,
 )
 from dejima.errors import ConfigurationError
-from dejima.sql.catalog import Catalog, Trigger
-from dejima.sql.plpgsql import list_assigned_columns, list_returned_values
+from dejima.sql.catalog import Catalog
+from dejima.sql.definitions import Trigger
 from dejima.sql.tokens import split_words
 
 _TRIGGER_ROW_BIT, _TRIGGER_BEFORE_BIT = 1, 2
@@ -87,7 +86,9 @@ class MemberSchema:
         """By managed table, the relations that this code names without a schema."""
         for oid, name in self._names.items():
             texts = [*(row.default_sql or "" for row in columns[oid]), *(row.sql for row in triggers[oid])]
-            self.table_functions[name] += self.system_functions.intersection(split_words(" ".join(texts)))
+            self.table_functions[name] += self.system_functions.intersection(
+                split_words(" ".join(texts), POSTGRESQL_SYNTAX)
+            )
         time_zone_checks = _group_by_table(session, queries.TIME_ZONE_CHECKS)
         partition_keys = _group_by_table(session, queries.PARTITION_KEYS)
         temporal_checks = self._build_temporal_checks(constraints)
@@ -122,7 +123,7 @@ class MemberSchema:
         self.deferred_sql = f"SET CONSTRAINTS {deferrable} IMMEDIATE" if deferrable else ""
         """Runs the deferred checks and triggers of managed tables, but not those of the capture."""
         self.catalog = Catalog(
-            "postgres",
+            POSTGRESQL_DIALECT,
             {name: table.definition for name, table in self.tables.items()},
             dict(self._views),
             # PostgreSQL writes through a view by rewriting the statement, by a rule or by a trigger.
@@ -172,7 +173,9 @@ class MemberSchema:
     def _find_view_relations(self, view_queries: list[str]) -> set[str]:
         found: set[str] = set()
         while view_queries:
-            names = self._graph.find_relations(remove_column_names(view_queries.pop(), "postgres")) - found
+            names = (
+                self._graph.find_relations(remove_column_names(view_queries.pop(), POSTGRESQL_SYNTAX)) - found
+            )
             found |= names
             view_queries += [self._views[name] for name in names & self._views.keys()]
         return found
@@ -188,12 +191,12 @@ class MemberSchema:
         for oid, name in names.items() if self._config.managed_tables != "all" else ():
             texts = [row.default_sql for row in columns[oid]] + [row.check_sql for row in constraints[oid]]
             texts += [row.sql.partition(" FOR EACH ")[2] for row in triggers[oid]]
-            texts.append(remove_column_names(self._views.get(name, ""), "postgres"))
+            texts.append(remove_column_names(self._views.get(name, ""), POSTGRESQL_SYNTAX))
             code[name] = "\n;".join(filter(None, texts))
         tables = [each for each in relations if each.oid == each.root and each.relkind in "rp"]
         keys = (key for oid in names for key in constraints[oid] if key.parent in names)
         return TableGraph(
-            "postgres",
+            POSTGRESQL_SYNTAX,
             dict.fromkeys(table.name for table in tables),
             [table.name for table in tables if table.is_guarded],
             [(names[key.root], names[key.parent]) for key in keys],

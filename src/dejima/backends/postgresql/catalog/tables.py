@@ -4,10 +4,10 @@ import re
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.engine.backend import RowLayout
-from dejima.sql.catalog import Column, ForeignKey, Index, Table, Trigger
+from dejima.sql.definitions import Column, ForeignKey, Index, Table, Trigger
 from dejima.sql.text import quote_text
-from dejima.sql.tokens import split_tokens
 
 _ACTIONS = {"a": "NO ACTION", "r": "RESTRICT", "c": "CASCADE", "n": "SET NULL", "d": "SET DEFAULT"}
 _ENUMERATION_PATTERN = re.compile(r"\(+(\w+|\"[^\"]+\")\)?(?:::text)? = ANY \(+ARRAY\[([^\]]*)\][):\w\[\]]*")
@@ -104,7 +104,7 @@ def _describe_order(operators: list[str] | None, options: int, collation: str | 
 def _split_list(sql: str) -> list[str]:
     """Return the comma-separated expressions of `sql`."""
     items, depth = [""], 0
-    for token in split_tokens(sql, "postgres"):
+    for token in POSTGRESQL_SYNTAX.split_tokens(sql):
         depth += (token in ("(", "[")) - (token in (")", "]"))
         if token == "," and not depth:
             items.append("")

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from dejima.backends.postgresql.catalog.queries import OWN_SCHEMA
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.model.changes import Row
 from dejima.sql.tokens import split_words
 
@@ -109,7 +110,7 @@ def build_view_test(old: CatalogState, stream_migrated_rows: StreamRows) -> Call
     additions = [(new.list_reading_names([oid]), names) for oid, names in added_columns.items()]
 
     def is_affected(sql: str) -> bool:
-        words = set(split_words(sql))
+        words = set(split_words(sql, POSTGRESQL_SYNTAX))
         return not words.isdisjoint(changed_names) or any(
             words & tables and words & names for tables, names in additions
         )

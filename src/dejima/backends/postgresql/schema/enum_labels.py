@@ -2,8 +2,8 @@
 
 from collections.abc import Collection, Iterator
 
-from dejima.backends.postgresql.catalog.definitions import Definitions
 from dejima.backends.postgresql.connection import Session
+from dejima.engine.definitions import Definitions
 
 _PREFIX = "dejima_enum "
 """Precedes a type's name in `Definitions`. The value has its quoted labels in their sort order."""

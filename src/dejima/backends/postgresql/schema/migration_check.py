@@ -9,6 +9,7 @@ import psycopg
 
 from dejima.backends.postgresql.catalog.former_defaults import read_column_defaults, update_former_defaults
 from dejima.backends.postgresql.catalog.schema import MemberSchema
+from dejima.backends.postgresql.catalog.view_inspector import PostgresqlViewInspector
 from dejima.backends.postgresql.connection import Connection, Session, build_call
 from dejima.backends.postgresql.errors import ServerError, translate_error
 from dejima.backends.postgresql.scans import open_scan_transaction, prepare_trial_run
@@ -25,6 +26,8 @@ from dejima.engine.migrations.steps import RecordedMigration, Recording
 from dejima.engine.shares import compile_shares
 from dejima.errors import DejimaError
 from dejima.model.changes import Row
+from dejima.rules.views.inspection import ViewInspector
+from dejima.sql.catalog import Catalog
 
 _GUARD_LOCK_TIMEOUT = "2s"
 _CHANGED_TABLES_SQL = """
@@ -210,6 +213,9 @@ class _CompilingBackend:
         self.layouts = {name: table.layout for name, table in schema.tables.items()}
         self.origin_readers = schema.origin_readers
         self._connection = connection
+
+    def create_view_inspector(self, catalog: Catalog) -> ViewInspector:
+        return PostgresqlViewInspector(catalog, lambda sql: self.fetch_rows(self.prepare_rule(sql), {}))
 
     def define_shared_table(self, name: str, columns: dict[str, Any], select_sql: str) -> None:
         with self._use_savepoint() as connection:

@@ -15,6 +15,7 @@ from dejima.backends.postgresql.scans import (
 from dejima.backends.postgresql.schema.migration_effects import SessionEffects
 from dejima.backends.postgresql.schema.migration_replay import wrap_foreign_key, wrap_statement
 from dejima.backends.postgresql.sessions import recording
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.engine.migrations.steps import (
     MAX_REPEATABLE_ROWS_LENGTH,
     MAX_ROW_COUNT,
@@ -109,7 +110,9 @@ class Recorder:
 
     def run_script(self) -> None:
         """Run the script, and then remove the objects of the recording and restore the settings."""
-        statements = (Tokens(sql, "postgres") for sql in split_statements(self._script, "postgres"))
+        statements = (
+            Tokens(sql, POSTGRESQL_SYNTAX) for sql in split_statements(self._script, POSTGRESQL_SYNTAX)
+        )
         for _, group in groupby(statements, _get_group_key):
             self._run_step(list(group))
         resets = [*self._effects.list_restoring_statements(), *self._settings]
@@ -173,7 +176,7 @@ class Recorder:
     def _run_step(self, statements: list[Tokens]) -> None:
         session, keyword = self._session, statements[0][0]
         sql = "\n;".join(tokens.sql for tokens in statements)
-        words = split_words(sql)
+        words = split_words(sql, POSTGRESQL_SYNTAX)
         with self._use_own_settings():
             before = self._read_relations()
             if keyword not in _COMMAND_KEYWORDS and self._add_triggers(before):
@@ -254,7 +257,9 @@ class Recorder:
         has_column_list = insert.find_token(0, "(") < insert.find_token(0, "select", "values")
         listed = set(words[: words.index(")")]) if has_column_list and "default" not in words else set()
         defaults = self._session.execute(_DEFAULTS_SQL, (list(written),)).fetchall()
-        return all(name in listed or has_constant_result(Tokens(sql, "postgres")) for name, sql in defaults)
+        return all(
+            name in listed or has_constant_result(Tokens(sql, POSTGRESQL_SYNTAX)) for name, sql in defaults
+        )
 
     def _record_rows(
         self,

@@ -5,9 +5,9 @@ A dump renumbers columns, so only the values show whether a database has that ch
 
 from collections.abc import Collection, Iterator, Mapping
 
-from dejima.backends.postgresql.catalog.definitions import Definitions
 from dejima.backends.postgresql.catalog.tables import StoredTable
 from dejima.backends.postgresql.connection import Session
+from dejima.engine.definitions import Definitions
 from dejima.sql.text import quote_name, quote_text
 
 _COUNT_PREFIX = "dejima_column_count "

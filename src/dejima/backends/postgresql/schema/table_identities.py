@@ -5,8 +5,8 @@ An OID identifies a table between two log headers. A dump changes it, but keeps 
 
 from collections.abc import Iterator, Mapping
 
-from dejima.backends.postgresql.catalog.definitions import Definitions
 from dejima.backends.postgresql.connection import Session
+from dejima.engine.definitions import Definitions
 
 _PREFIX = "dejima_identity "
 """Precedes a table's name in `Definitions`. The value has the table's OID, and then its dependents."""

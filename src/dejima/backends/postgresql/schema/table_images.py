@@ -1,37 +1,33 @@
 """Copies whole tables out of one database and into another, in the text format of COPY."""
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing
 
 import psycopg
 
 from dejima.backends.postgresql.catalog.tables import StoredTable
 from dejima.backends.postgresql.connection import Connection, Session
-from dejima.backends.postgresql.database import PostgresqlDatabase
 from dejima.backends.postgresql.schema.triggers import REPLAY_SETTINGS
-from dejima.engine.interface import Database
+from dejima.engine.copies.table_images import CHUNK_BYTES, ImagePart
 from dejima.errors import LogGapError, StorageError
 from dejima.sql.text import quote_name, quote_names, quote_text
-
-_Part = tuple[list[str], Iterable[bytes]]
-"""The table's qualified name, its column list and statements for its sequences, and its rows."""
 
 _SEQUENCE_SQL = """SELECT setval(name, {1}) FROM to_regclass({0}) AS name JOIN pg_sequence ON seqrelid = name
 WHERE sign(seqincrement::numeric) * ({1}::numeric - coalesce(pg_sequence_last_value(name), seqstart)) >= 0"""
 
 
-def read_tables(url: str, database: Database, names: Collection[str], chunk_bytes: int) -> Iterator[_Part]:
+def read_tables(url: str, tables: Iterable[StoredTable]) -> Iterator[ImagePart]:
     """The caller must consume the rows of each table before it takes the next."""
-    assert isinstance(database, PostgresqlDatabase)
     try:
         with closing(Connection(url)) as connection, connection.open_session() as session:
-            for name in sorted(names):
-                yield read_table(session, database.schema.tables[name], chunk_bytes)
+            for table in tables:
+                yield read_table(session, table, CHUNK_BYTES)
     except psycopg.Error as error:
         raise StorageError(f"reading them failed with SQLSTATE {error.sqlstate}") from None
 
 
-def read_table(session: Session, table: StoredTable, chunk_bytes: int, condition: str = "true") -> _Part:
+def read_table(session: Session, table: StoredTable, chunk_bytes: int, condition: str = "true") -> ImagePart:
+    """The description has the table's qualified name, its column list and statements for its sequences."""
     sql_name = f"{quote_name(table.schema_name)}.{quote_name(table.relation_name)}"
     columns = quote_names(name for name, each in table.columns.items() if not each.is_generated)
     statements = [
@@ -58,7 +54,7 @@ def _read_chunks(session: Session, query: str, chunk_bytes: int) -> Iterator[byt
     yield bytes(chunk)
 
 
-def write_tables(url: str, parts: Iterable[_Part]) -> None:
+def write_tables(url: str, parts: Iterable[ImagePart]) -> None:
     """Raise `LogGapError` if a table is missing or cannot take its rows."""
     sql_name = columns = ""
     try:

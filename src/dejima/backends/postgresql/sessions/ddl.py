@@ -1,6 +1,7 @@
 """Decides which DDL a session may run, and which existing relations it changes."""
 
 from dejima.backends.postgresql.sessions.guard import build_unsupported_error
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.sql.functions import split_names
 from dejima.sql.tokens import Tokens
 
@@ -105,7 +106,7 @@ def list_targets(tokens: Tokens, start: int) -> list[str]:
 
 def replace_clock_defaults(sql: str, literal: str) -> str:
     """Return `sql` with the timestamptz `literal` as the transaction's time in defaults of added columns."""
-    tokens = Tokens(sql, "postgres")
+    tokens = Tokens(sql, POSTGRESQL_SYNTAX)
     indexes = {
         index
         for start in range(1, len(tokens.items))

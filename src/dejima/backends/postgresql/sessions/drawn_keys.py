@@ -17,6 +17,7 @@ from dejima.backends.postgresql.sessions import calls
 from dejima.backends.postgresql.sessions.connection import SessionConnection
 from dejima.backends.postgresql.sessions.runner import run_calls
 from dejima.backends.postgresql.sessions.statements import Kind, SessionStatement
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.backends.postgresql.trials.pool import RunnerPool
 from dejima.engine.refusals import StepError
 from dejima.engine.sql_analysis import run_analysis
@@ -116,7 +117,7 @@ class DrawnKeyChecker:
             lowercase_sql = sql.lower()
             if not any(name in lowercase_sql for name in source_names):
                 continue
-            words = set(run_analysis(split_words, sql))
+            words = set(run_analysis(partial(split_words, syntax=POSTGRESQL_SYNTAX), sql))
             is_query = words.isdisjoint(("insert", "merge", "update"))
             names.update(self._list_drawn_sequences(sql, words, () if is_query else words))
         retry_count = 0

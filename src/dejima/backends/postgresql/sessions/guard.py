@@ -8,10 +8,10 @@ from collections.abc import Collection
 
 from dejima.backends.postgresql.catalog.queries import OWN_SCHEMA
 from dejima.backends.postgresql.statements import PRIVATE_NAMES
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.engine.refusals import StepError
 from dejima.model.transactions import Status
 from dejima.sql.functions import split_names
-from dejima.sql.tokens import split_tokens
 
 IDEMPOTENCY_KEY = "dejima.idempotency_key"
 LAST_TRANSACTION_ID = "dejima.last_transaction_id"
@@ -55,7 +55,7 @@ def check_setting(name: str, value: str | None) -> None:
 
 def check_plain_strings(sql: str) -> None:
     """Raise `StepError` if `sql` has another meaning without standard_conforming_strings."""
-    if any(token.startswith(("'", "$")) and "\\" in token for token in split_tokens(sql, "postgres")):
+    if any(token.startswith(("'", "$")) and "\\" in token for token in POSTGRESQL_SYNTAX.split_tokens(sql)):
         raise build_unsupported_error(
             "with standard_conforming_strings=off, a backslash needs an E'...' string"
         )

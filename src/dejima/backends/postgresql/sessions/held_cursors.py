@@ -3,6 +3,7 @@
 A failure or a delay after the vote could no longer roll the transaction back.
 """
 
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.sql.tokens import Tokens
 
 _ROWS_NAME = "dejima_held_rows"
@@ -33,7 +34,7 @@ def build_stored_cursor(sql: str) -> str:
 
     Return `sql` itself if the server will refuse it.
     """
-    tokens = Tokens(sql, "postgres")
+    tokens = Tokens(sql, POSTGRESQL_SYNTAX)
     declare_index = next(index for index, token in enumerate(tokens.items) if token.text != ";")
     query_index = tokens.find_token(declare_index + 2, "for") + 1
     end_index = tokens.find_token(query_index)

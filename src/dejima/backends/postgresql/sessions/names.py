@@ -13,6 +13,7 @@ from dejima.backends.postgresql.catalog.deparsing import (
 from dejima.backends.postgresql.catalog.queries import OWN_SCHEMA
 from dejima.backends.postgresql.sessions.guard import IDEMPOTENCY_KEY
 from dejima.backends.postgresql.sessions.role_code import DYNAMIC_PATTERN
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.sql.functions import split_names
 from dejima.sql.tokens import split_words
 
@@ -104,7 +105,7 @@ class MemberNames:
         self.opaque_names: set[str] = set()
         """The functions whose text does not show which tables they use."""
         for kind, name, text, is_volatile, is_readable in reader.fetch_rows(_DEFINITIONS_SQL):
-            words = split_words(text or "")
+            words = split_words(text or "", POSTGRESQL_SYNTAX)
             (table_references if kind == "table" else references).setdefault(name, set()).update(words)
             if kind == "view":
                 self.view_names.add(name)
@@ -150,7 +151,7 @@ class MemberNames:
         """Those that lead to NOTIFY or LOCK, which the server permits in a read-only transaction."""
         implicit_references = {";": set(table_references.get(";", ()))}
         for name, text in reader.fetch_rows(_QUERY_CONDITIONS_SQL):
-            implicit_references.setdefault(name, set()).update(split_words(text or ""))
+            implicit_references.setdefault(name, set()).update(split_words(text or "", POSTGRESQL_SYNTAX))
         for name in identifier_names:
             command_references[name] |= self.view_names
         self.possible_notifier_names = add_referrers(

@@ -6,6 +6,7 @@ The port refuses such code, but a role can also define it on a direct connection
 import re
 from collections.abc import Iterable, Sequence
 
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.sql.errors import StatementError
 from dejima.sql.functions import split_names
 from dejima.sql.tokens import split_words
@@ -92,7 +93,7 @@ def describe_refusal(right_rows: Sequence[Sequence[str]], code_rows: Iterable[Se
 
 def _may_change_role(source: str) -> bool:
     try:
-        words = split_words(source)
+        words = split_words(source, POSTGRESQL_SYNTAX)
     except StatementError:
         return True
     names = set(words)

@@ -12,6 +12,7 @@ from dejima.backends.postgresql.sessions import ddl, guard
 from dejima.backends.postgresql.sessions.guard import build_forbidden_error, build_unsupported_error
 from dejima.backends.postgresql.sessions.names import MemberNames, is_session_lock_function
 from dejima.backends.postgresql.sessions.unmanaged import UnmanagedNames
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.sql.functions import split_names
 from dejima.sql.templates import CACHE_SIZE, LONG_SQL_LENGTH
 from dejima.sql.tokens import Tokens, fold_name
@@ -210,7 +211,7 @@ class StatementClassifier:
         return statement
 
     def _classify_tokens(self, sql: str) -> SessionStatement:
-        tokens = Tokens(sql, "postgres")
+        tokens = Tokens(sql, POSTGRESQL_SYNTAX)
         start = next((index for index, token in enumerate(tokens.items) if token.text != ";"), 0)
         tokens.items = (
             tokens.items[start:] + tokens.items[-1:] * 8
@@ -421,7 +422,7 @@ class StatementClassifier:
         language = tokens.get_name(tokens.find_token(0, "language") + 1)
         if code is None or tokens[body_index + 1].startswith("'") or language not in ("plpgsql", "sql", ";"):
             raise build_unsupported_error("code must be SQL or PL/pgSQL in one plain or dollar-quoted string")
-        body = Tokens(code, "postgres")
+        body = Tokens(code, POSTGRESQL_SYNTAX)
         body.items += body.items[-1:] * 8
         self._add_words(statement, body)
         has_write = statement.calls_writer

@@ -5,6 +5,7 @@ from collections.abc import Collection
 from dejima.backends.postgresql.catalog.deparsing import DefinitionReader, build_expression_sql
 from dejima.backends.postgresql.catalog.queries import OWN_SCHEMA
 from dejima.backends.postgresql.sessions.names import MemberNames, add_referrers
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.sql.tokens import split_words
 
 TABLES_VERSION_SQL = """SELECT (SELECT max(oid) FROM pg_class WHERE relpersistence <> 't'),
@@ -38,7 +39,7 @@ class UnmanagedNames:
         links: dict[str, set[str]] = {}
         managed_names = {*shared_tables, *names.effect_names, *names.opaque_names}
         for name, is_plain, text in reader.fetch_rows(_RELATIONS_SQL):
-            links.setdefault(name, set()).update(split_words(text))
+            links.setdefault(name, set()).update(split_words(text, POSTGRESQL_SYNTAX))
             if not is_plain:
                 managed_names.add(name)
         self.managed_names = add_referrers(managed_names, [*names.references, links])

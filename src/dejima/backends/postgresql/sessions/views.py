@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from dejima.backends.postgresql.reader import SharedViews
 from dejima.backends.postgresql.statements import build_shared_view_sql
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.sql.text import quote_name, quote_names, quote_text
 from dejima.sql.tokens import Tokens, split_words
 
@@ -38,11 +39,11 @@ class SharedTables:
         self._schemas = schemas
 
     def find_names(self, sql: str) -> frozenset[str]:
-        return self.names.intersection(split_words(sql))
+        return self.names.intersection(split_words(sql, POSTGRESQL_SYNTAX))
 
     def list_words(self, names: Iterable[str]) -> list[str]:
         """Return the words in the definitions of `names`."""
-        return [word for name in names for word in split_words(self._views[name][1])]
+        return [word for name in names for word in split_words(self._views[name][1], POSTGRESQL_SYNTAX)]
 
     def build_view_sql(self, names: Iterable[str], dropped_names: Iterable[str]) -> str:
         """Return one statement that drops the temporary views `dropped_names` and then creates `names`."""
@@ -73,7 +74,7 @@ class SharedTables:
             f"({self._views[name][1]}\n)"
             for name in sorted(names)
         )
-        tokens = Tokens(query, "postgres")
+        tokens = Tokens(query, POSTGRESQL_SYNTAX)
         if tokens[0] != "with":
             return f"WITH {items} {query}"
         offset = tokens.items[tokens[1] == "recursive"].end

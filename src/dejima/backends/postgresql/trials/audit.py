@@ -21,6 +21,7 @@ from dejima.backends.postgresql.catalog.schema import MemberSchema
 from dejima.backends.postgresql.connection import Connection
 from dejima.backends.postgresql.schema.stored_keys import KEY_SCAN_COUNT_SQL
 from dejima.backends.postgresql.statements import Query
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.backends.postgresql.trials.capture import build_effect_error
 from dejima.backends.postgresql.trials.claim_locks import ClaimLock
 from dejima.backends.postgresql.trials.notifications import TRACE_SETTINGS
@@ -226,7 +227,9 @@ class Auditor:
 
     def list_reachable_functions(self, view_sql: str) -> list[str]:
         """Return the names of all functions that `view_sql`, triggers, defaults and checks can run."""
-        names = self._find_names([*self._table_calls, *split_words(view_sql)], self._table_calls)
+        names = self._find_names(
+            [*self._table_calls, *split_words(view_sql, POSTGRESQL_SYNTAX)], self._table_calls
+        )
         return sorted(names & self._code.functions.keys())
 
     def get_scope(self, query: Query, connection: Connection) -> AuditScope | None:
@@ -242,7 +245,7 @@ class Auditor:
 
     def _check_trace_settings(self, sql: str) -> None:
         """Raise `StepError` if `sql` can observe or override the settings that capture notifications."""
-        names = self._find_names(split_words(sql), self._table_calls)
+        names = self._find_names(split_words(sql, POSTGRESQL_SYNTAX), self._table_calls)
         if self._calls_notify and not names.isdisjoint(("current_schema", "current_schemas")):
             raise build_effect_error("current_schema is unavailable where a function calls pg_notify")
         if not names.isdisjoint(TRACE_SETTINGS) and any("notify" in name.lower() for name in names):
@@ -253,7 +256,7 @@ class Auditor:
 
         Raise `StepError` if `sql` can switch the capture off.
         """
-        code, words = self._code, set(word_list := split_words(sql))
+        code, words = self._code, set(word_list := split_words(sql, POSTGRESQL_SYNTAX))
         named = self._find_names(words | code.implicit_functions, {})
         called = self._find_names(named & code.functions.keys(), self._table_calls)
         if "constraints" in words:
@@ -305,7 +308,7 @@ class Auditor:
         """Return the lock that keeps a function's SKIP LOCKED from meeting the rows of another trial."""
         if not (claiming_functions := self._code.claiming_functions):
             return None
-        words = set(split_words(sql))
+        words = set(split_words(sql, POSTGRESQL_SYNTAX))
         names = self._find_names(words, {})
         if names.isdisjoint(_WRITE_WORDS):
             return None
@@ -333,7 +336,9 @@ class Auditor:
 
     def _list_words(self, name: str, table_calls: Mapping[str, set[str]]) -> set[str]:
         """Return the words of the definitions of `name`."""
-        words = set(split_words(self._shared_views[name][1]) if name in self._shared_views else ())
+        words = set(
+            split_words(self._shared_views[name][1], POSTGRESQL_SYNTAX) if name in self._shared_views else ()
+        )
         words.update(*(each.get(name, ()) for each in (self._code.functions, self._code.views, table_calls)))
         return words
 
@@ -415,7 +420,7 @@ class _MemberCode:
             elif kind in operator_uses:
                 operator_uses[kind].add(name)
             else:
-                bodies.append((name, words := split_words(text)))
+                bodies.append((name, words := split_words(text, POSTGRESQL_SYNTAX)))
                 self.functions.setdefault(name, set()).update(words)
                 self.targets.setdefault(name, set()).update(_list_targets(words))
                 if kind == "opaque" or "execute" in words or any("_to_xml" in word for word in words):

@@ -14,6 +14,7 @@ from msgspec import structs
 
 from dejima.backends.postgresql.backend import PostgresqlBackend
 from dejima.backends.postgresql.catalog.tables import StoredTable
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.backends.postgresql.trials.row_cache import Images, RowCache
 from dejima.backends.postgresql.trials.scheduling import StepScheduler
 from dejima.engine.interface import Accepted, Refused, Step, StepResult, Trial
@@ -66,7 +67,9 @@ def _is_cacheable(table: StoredTable) -> bool:
 def _cannot_fail(copy: ColumnCopy, table: StoredTable) -> bool:
     """An index limits the size of its values."""
     indexes = table.definition.indexes
-    index_words = {word.lower() for index in indexes for word in split_words(index.sql or "")}
+    index_words = {
+        word.lower() for index in indexes for word in split_words(index.sql or "", POSTGRESQL_SYNTAX)
+    }
     return all(table.columns[name].is_plain and name.lower() not in index_words for name in copy.assignments)
 
 

@@ -4,12 +4,12 @@ from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from dejima.backends.postgresql.catalog.tables import StoredTable
+from dejima.backends.postgresql.dialect import POSTGRESQL_DIALECT
 from dejima.backends.postgresql.statements import Query
 from dejima.engine.backend import Operation
 from dejima.engine.refusals import FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION
 from dejima.model.changes import Row
 from dejima.rules.rows import RowGetter, build_getter
-from dejima.sql.catalog import format_parameter
 from dejima.sql.text import quote_name
 
 
@@ -58,7 +58,7 @@ class DeferredConstraints:
         columns = list(map(quote_name, constraint.columns))
         selection = " AND ".join(
             f"c.{quote_name(name)} = "
-            + format_parameter(f"${number}", table.columns[name].declared_type, "postgres")
+            + POSTGRESQL_DIALECT.format_key_value(f"${number}", table.columns[name].declared_type)
             for number, name in enumerate(constraint.columns, 1)
         )
         sql = f"SELECT 1 FROM {table.sql_name} AS c WHERE {selection}"

@@ -14,11 +14,12 @@ from msgspec import json
 from dejima.backends.postgresql.catalog.queries import NOTIFY_REMEDY, NOTIFY_SCHEMA
 from dejima.backends.postgresql.connection import Session
 from dejima.backends.postgresql.schema.triggers import DEFERRALS_TABLE, ROW_NOTICE
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.engine.commits.feed import split_operations
 from dejima.engine.interface import Commit
 from dejima.sql.catalog import NOTIFICATION_TABLE
 from dejima.sql.errors import StatementError
-from dejima.sql.tokens import is_blank, split_tokens
+from dejima.sql.tokens import is_blank
 
 TRACE_SETTINGS = {"trace_notify": "on", "client_min_messages": "debug1"}
 
@@ -94,7 +95,7 @@ def _parse_payload(call_stack: str) -> str | None:
     """Return None unless the innermost entry of `call_stack` is one NOTIFY statement."""
     statement = _STATEMENT_PATTERN.match(call_stack)
     try:
-        tokens = split_tokens(statement[1] if statement else "", "postgres")
+        tokens = POSTGRESQL_SYNTAX.split_tokens(statement[1] if statement else "")
     except StatementError:
         return None
     match [token for token in tokens if not is_blank(token) and token != ";"]:

@@ -9,6 +9,7 @@ from hashlib import sha256
 import psycopg
 
 from dejima.backends.postgresql.connection import Session
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.config.model import PeerConfig
 from dejima.engine.origin import ORIGIN_FUNCTION, find_origin_readers
 from dejima.errors import DejimaError
@@ -36,7 +37,7 @@ END$$"""
 
 def read_origin_readers(session: Session, config: PeerConfig) -> frozenset[str]:
     """Like `find_origin_readers`, for the schema that `session` sees."""
-    return find_origin_readers(config, session.execute(_DEFINITIONS_SQL), "postgres")
+    return find_origin_readers(config, session.execute(_DEFINITIONS_SQL), POSTGRESQL_SYNTAX)
 
 
 def define_origin_function(session: Session, peer: str, key: bytes, *, is_required: bool) -> None:

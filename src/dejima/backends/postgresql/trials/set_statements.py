@@ -1,7 +1,7 @@
 """Rewrites the write of one row as a write of many, which takes their parameters as one JSON array."""
 
 from dejima.backends.postgresql.statements import Query
-from dejima.sql.tokens import split_tokens
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 
 _ROWS = "jsonb_array_elements(CAST($1 AS jsonb)) AS dejima_rows (dejima_row)"
 _UNSUPPORTED_TOKENS = frozenset(["select", "bytea", "double"])
@@ -13,7 +13,7 @@ def build_set_query(sql: str) -> Query | None:
     """Return the form for many rows, if any, of a derived statement whose parameters all have a cast."""
     tokens = [
         f"dejima_row ->> {int(token[1:]) - 1}" if token[0] == "$" and token[1:].isdecimal() else token
-        for token in split_tokens(sql, "postgres")
+        for token in POSTGRESQL_SYNTAX.split_tokens(sql)
     ]
     if not _UNSUPPORTED_TOKENS.isdisjoint(map(str.lower, tokens)):
         return None

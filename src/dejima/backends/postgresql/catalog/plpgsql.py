@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.sql.tokens import Tokens, split_statements, split_words
 
 _CONDITION_KEYWORDS = ("if", "elsif", "elseif")
@@ -11,8 +12,8 @@ _SQL_KEYWORDS = ("select", "with", "insert", "update", "delete")
 def list_assigned_columns(body: str) -> tuple[str, ...] | None:
     """Return the columns that `body` may assign in NEW, or None if it may change NEW or OLD otherwise."""
     columns = []
-    for statement in split_statements(body, "postgres"):
-        words = ["begin", *split_words(statement), "", "", ""]
+    for statement in split_statements(body, POSTGRESQL_SYNTAX):
+        words = ["begin", *split_words(statement, POSTGRESQL_SYNTAX), "", "", ""]
         has_targets = not {"alias", "call", "fetch", "for", "foreach", "get"}.isdisjoint(words)
         is_into_list = False
         for index, word in enumerate(words):
@@ -31,7 +32,7 @@ def list_assigned_columns(body: str) -> tuple[str, ...] | None:
 
 def list_returned_values(body: str) -> set[str]:
     """Return the words after each RETURN of `body`, such as "new" or "null"."""
-    statements = map(split_words, split_statements(body, "postgres"))
+    statements = (split_words(sql, POSTGRESQL_SYNTAX) for sql in split_statements(body, POSTGRESQL_SYNTAX))
     return {" ".join(words[words.index("return") + 1 :]) for words in statements if "return" in words}
 
 
@@ -41,8 +42,8 @@ def extract_statements(body: str, is_relevant: Callable[[str], bool]) -> list[st
     Return None if such a part is not a condition, an assignment, a query or a write.
     """
     statements = []
-    for text in filter(is_relevant, split_statements(body, "postgres")):
-        tokens, start = Tokens(text, "postgres"), 0
+    for text in filter(is_relevant, split_statements(body, POSTGRESQL_SYNTAX)):
+        tokens, start = Tokens(text, POSTGRESQL_SYNTAX), 0
         end = len(tokens.items) - 1
         while start < end and tokens[start] in ("begin", "else", *_CONDITION_KEYWORDS):
             if tokens[start] in _CONDITION_KEYWORDS:

@@ -1,25 +1,18 @@
-"""Gives each reference to `old` or `new` the SQL type of its shared column."""
+"""Gives each reference to `old` or `new` the order of its shared type."""
 
 import math
 from collections.abc import Sequence
 from functools import lru_cache
 
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.config.model import ColumnType, SharedTable
 from dejima.model.values import get_collation_name
+from dejima.sql.dialect import ParameterReference
 from dejima.sql.errors import StatementError
 from dejima.sql.parsing import parse_statement
 from dejima.sql.tree import exp
 
-POSTGRES_TYPES = {
-    **{column_type: column_type.value for column_type in ColumnType},
-    ColumnType.INTEGER: "bigint",
-    ColumnType.FLOAT: "double precision",
-    ColumnType.DECIMAL: "numeric",
-    ColumnType.BYTES: "bytea",
-    ColumnType.TIMESTAMP: "timestamptz",
-    ColumnType.JSON: "jsonb",
-}
-_SQLITE_OPERANDS = {
+_OPERANDS = {
     ColumnType.DECIMAL: "CAST({} AS NUMERIC)",
     ColumnType.TIMESTAMP: f"({{}} COLLATE {get_collation_name(ColumnType.TIMESTAMP)})",
 }
@@ -28,24 +21,11 @@ _EXACT_DECIMAL = f"({{}} COLLATE {get_collation_name(ColumnType.DECIMAL)})"
 FIRST_RESULT_INDEXES = {"coalesce": 0, "ifnull": 0, "iif": 1, "if": 1}
 """The first argument that each of these functions can return."""
 
-Reference = tuple[int, str]
-"""The index of a token that is a parameter, and the shared column that it stands for."""
-
 
 def add_parameter_types(
-    tokens: list[str],
-    references: Sequence[Reference],
-    table: SharedTable,
-    dialect: str,
-    *,
-    is_condition: bool,
+    tokens: list[str], references: Sequence[ParameterReference], table: SharedTable, is_condition: bool
 ) -> None:
-    """Rewrite the `references` among `tokens`, which form a statement unless `is_condition`."""
-    if dialect == "postgres":
-        for index, column in references:
-            tokens[index] = f"CAST({tokens[index]} AS {POSTGRES_TYPES[table.columns[column]]})"
-        return
-    columns = {index: column for index, column in references if table.columns[column] in _SQLITE_OPERANDS}
+    columns = {index: column for index, column in references if table.columns[column] in _OPERANDS}
     uses: dict[str, str] = {}
     if columns:
         numbered = (
@@ -56,14 +36,14 @@ def add_parameter_types(
         use = uses.get(f"{table.columns[column]}_{index}")
         # A stored key has its canonical text, so a plain equality finds it, and uses its index.
         if use != "text" and not (use == "equality" and column in table.key and not is_condition):
-            template = _EXACT_DECIMAL if use == "decimals" else _SQLITE_OPERANDS[table.columns[column]]
+            template = _EXACT_DECIMAL if use == "decimals" else _OPERANDS[table.columns[column]]
             tokens[index] = template.format(tokens[index])
 
 
 @lru_cache(256)
 def _classify_uses(sql: str) -> dict[str, str]:
     try:
-        tree = parse_statement(sql, "sqlite")
+        tree = parse_statement(sql, SQLITE_SYNTAX)
     except StatementError:  # Compiling the rule reports it.
         return {}
     return {node.name: _classify_use(node) for node in tree.find_all(exp.Placeholder)}

@@ -4,12 +4,16 @@ A plan evaluates the outputs of one block outside its set operation, so each out
 collation that the server resolves for the whole operation. Only `Block.outputs` changes, not the syntax tree.
 """
 
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from dejima.rules.views.determinism import RunQuery
-from dejima.rules.views.query import Query, list_queries
+from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
+from dejima.model.changes import Row
+from dejima.rules.views.query import Query, get_sources, list_queries
 from dejima.sql.expressions.source_text import render_sql
 from dejima.sql.tree import exp
+
+RunQuery = Callable[[str], Sequence[Row]]
 
 _INTEGER_TYPES = {"smallint", "integer", "bigint"}
 _TEXT_TYPES = {"text", "character varying"}
@@ -24,7 +28,7 @@ class _OutputType(NamedTuple):
 def coerce_outputs(query: Query, run_query: RunQuery) -> None:
     """Convert the outputs of each set operation's blocks in `query`, pairwise as the server does."""
     queries = list(list_queries(query))
-    sources = [source.node for each in queries for block in each.blocks for source in block.sources]
+    sources = [source.node for source in get_sources(query).values()]
 
     def coerce_operands(operation: Query, is_nested: bool) -> list[_OutputType]:
         resolved_types = _fetch_output_types(operation, sources, run_query)
@@ -47,8 +51,8 @@ def _fetch_output_types(query: Query, sources: list[exp.Expr], run_query: RunQue
         f"format_type(pg_typeof(coalesce({name}, NULL)), -1), pg_collation_for(CAST({name} AS text))"
         for name in names
     )
-    tables = [render_sql(source, "postgres") for source in sources]
-    tables.append(f"LATERAL ({render_sql(query.node, 'postgres')}) AS operand ({', '.join(names)})")
+    tables = [render_sql(source, POSTGRESQL_SYNTAX) for source in sources]
+    tables.append(f"LATERAL ({render_sql(query.node, POSTGRESQL_SYNTAX)}) AS operand ({', '.join(names)})")
     [row] = run_query(
         f"SELECT {items} FROM (SELECT 1) AS single_row "
         f"LEFT JOIN (SELECT operand.* FROM {', '.join(tables)} WHERE FALSE) AS no_rows ON FALSE"

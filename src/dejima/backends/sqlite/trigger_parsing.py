@@ -1,28 +1,18 @@
 """Splits a SQLite CREATE TRIGGER statement into its event and its parsed statements."""
 
 import itertools
-from typing import NamedTuple
 
-from dejima.sql.catalog import Trigger
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
+from dejima.sql.definitions import Trigger
+from dejima.sql.dialect import ParsedTrigger
 from dejima.sql.errors import StatementError
 from dejima.sql.parsing import parse_statement
-from dejima.sql.tokens import is_blank, split_tokens
-from dejima.sql.tree import exp
-
-
-class ParsedTrigger(NamedTuple):
-    event: str
-    """One of "insert", "update" and "delete"."""
-    is_after: bool
-    can_skip_row: bool
-    """The body contains RAISE(IGNORE)."""
-    statements: list[exp.Expr]
-    """The WHEN condition as a query, then the body. RAISE is replaced by a function of its message."""
+from dejima.sql.tokens import is_blank
 
 
 def parse_trigger(trigger: Trigger) -> ParsedTrigger:
-    """Raise `StatementError`, naming the trigger, if a statement cannot be parsed."""
-    tokens = [" " if is_blank(token) else token for token in split_tokens(trigger.sql, "sqlite")]
+    """RAISE is replaced by a function of its message."""
+    tokens = [" " if is_blank(token) else token for token in SQLITE_SYNTAX.split_tokens(trigger.sql)]
     indexes = [index for index, token in enumerate(tokens) if token != " "]
     words = [tokens[index].upper() for index in indexes]
     can_skip_row = False
@@ -45,7 +35,7 @@ def parse_trigger(trigger: Trigger) -> ParsedTrigger:
     if "WHEN" in header:
         texts.insert(0, "SELECT " + "".join(tokens[indexes[header.index("WHEN")] + 1 : indexes[begin]]))
     try:
-        statements = [parse_statement(text, "sqlite") for text in texts]
+        statements = [parse_statement(text, SQLITE_SYNTAX) for text in texts]
     except StatementError as error:
         raise StatementError(error.code, f"trigger {trigger.name}: {error.message}") from None
     event = next(word for word in header if word in ("INSERT", "UPDATE", "DELETE"))
