@@ -54,7 +54,7 @@ def test_full_disk_removes_only_old_feed_entries(member, monkeypatch, caplog):
 
 @pytest.mark.parametrize(("missing_bytes", "first_position"), [(0, 0), (2.5 * ROW_BYTES, 4)])
 def test_deletion_stops_once_the_free_pages_suffice(member, monkeypatch, missing_bytes, first_position):
-    monkeypatch.setattr(expiry, "MIN_EXPIRY_ROW_COUNT", 2)
+    monkeypatch.setattr("dejima.engine.commits.expiry.MIN_EXPIRY_ROW_COUNT", 2)
     member.database.expire_rows(START_TIME, Retention.from_files(member.alliance.settings, member.config))
     set_free_bytes(monkeypatch, expiry.MIN_AVAILABLE_BYTES - missing_bytes)
 

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import lru_cache
-from itertools import islice, takewhile
+from itertools import takewhile
 from time import monotonic
 from typing import Any, NamedTuple, TypeVar
 
@@ -31,8 +31,7 @@ from dejima.backends.postgresql.statements import (
 from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.backends.postgresql.trials.transaction import ROLLBACK
 from dejima.backends.postgresql.values import UNKNOWN_OID, encode_parameters
-from dejima.engine.commits.feed import MAX_PAGE_BYTES, decode_batches, list_schemas
-from dejima.engine.commits.metadata import FEED_SCHEMAS
+from dejima.engine.commits.feed import MAX_PAGE_BYTES, FeedPager
 from dejima.engine.interface import CommittedChanges
 from dejima.engine.refusals import StepError, collect_result_rows
 from dejima.errors import DatabaseUnavailableError
@@ -99,7 +98,7 @@ class PostgresqlReader:
         self._timeout_seconds = math.inf
         self._spent_seconds = 0.0
         """In earlier attempts of the current read."""
-        self._feed_schemas: list[Any] = []
+        self._feed = FeedPager(self._read_metadata, schema.catalog.tables.values())
         self._is_interrupted = False
         self._cancellation: StepError | None = None
         self._needs_custom_plan = PlanChooser(schema.catalog).needs_custom_plan
@@ -235,17 +234,15 @@ class PostgresqlReader:
         self, after_position: int, limit: int, tables: frozenset[str] = frozenset()
     ) -> list[CommittedChanges]:
         def read_page(connection: Connection) -> list[CommittedChanges]:
-            if not self._feed_schemas:
-                rows = connection.fetch_rows(
-                    f"SELECT value FROM {OWN_SCHEMA}.metadata WHERE name = $1", FEED_SCHEMAS
-                )
-                self._feed_schemas = list_schemas(
-                    rows[0][0] if rows else b"", self._schema.catalog.tables.values()
-                )
             batches = takewhile(self._is_reported, _read_batches(connection, after_position))
-            return list(islice(decode_batches(batches, after_position, self._feed_schemas, tables), limit))
+            return self._feed.read_page(batches, after_position, limit, tables)
 
         return self._run_read(read_page)
+
+    def _read_metadata(self, name: str) -> bytes:
+        assert self.connection is not None
+        rows = self.connection.fetch_rows(f"SELECT value FROM {OWN_SCHEMA}.metadata WHERE name = $1", name)
+        return rows[0][0] if rows else b""
 
     def _is_reported(self, batch: Row) -> bool:
         """A cursor must not pass the peer's position, which advances only after the server's commit."""

@@ -1,4 +1,4 @@
-"""Deletes old idempotency results and feed entries in bounded steps."""
+"""Executes the steps of expiry, and erases the deleted values from the file."""
 
 import logging
 import shutil
@@ -8,11 +8,11 @@ from itertools import takewhile
 from pathlib import Path
 
 import apsw
-from msgspec import msgpack
 
 from dejima.backends.sqlite.erasure import ValueEraser
 from dejima.config.model import Retention
-from dejima.engine.commits.feed import EXPIRED_ENTRY, MIN_EXPIRY_ROW_COUNT
+from dejima.engine.commits.expiry import ExpiryPlanner
+from dejima.engine.commits.feed import EXPIRED_ENTRY
 from dejima.engine.commits.metadata import RESULT_EXPIRY_TIME
 
 MIN_AVAILABLE_BYTES = 1 << 30
@@ -36,12 +36,9 @@ _CLEAR_RESULTS_SQL = (
 logger = logging.getLogger(__name__)
 
 
-class RowExpiry:
-    """The newest expired batch keeps its row without contents, because it may hold the applied position."""
-
+class RowExpiry(ExpiryPlanner):
     def __init__(self, connection: apsw.Connection) -> None:
-        self.new_result_count = 0
-        """Those stored since the last step, which deletes twice as many more so that it keeps up."""
+        super().__init__()
         self._connection = connection
         self._eraser = ValueEraser(connection)
         self._next_warning_time = 0.0
@@ -52,26 +49,26 @@ class RowExpiry:
         self, now: float, retention: Retention, open_transaction: Callable[[], AbstractContextManager[None]]
     ) -> bool:
         """Take one step, and return whether it has reached its limit. All results must be indexed."""
-        max_count, self.new_result_count = MIN_EXPIRY_ROW_COUNT + 2 * self.new_result_count, 0
+        feed_seconds = self._limit_feed_retention(retention.feed_seconds, now)
+        step = self.plan_step(now, feed_seconds, retention.result_seconds)
         execute = self._connection.execute
 
-        def list_expired_keys(sql: str, last_key: int, seconds: int) -> list[int]:
-            with closing(execute(sql, (last_key, max_count))) as rows:
-                return [key for key, _ in takewhile(lambda row: row[1] < now - seconds, rows)]
+        def list_expired_keys(sql: str, last_key: int, cutoff_time: float) -> list[int]:
+            with closing(execute(sql, (last_key, step.max_row_count))) as rows:
+                return [key for key, _ in takewhile(lambda row: row[1] < cutoff_time, rows)]
 
-        result_ids = list_expired_keys(_RESULT_TIMES_SQL, 0, retention.result_seconds)
+        result_ids = list_expired_keys(_RESULT_TIMES_SQL, 0, step.result_cutoff_time)
         result_positions = list_expired_keys(
-            _BATCH_TIMES_SQL, self._results_position, retention.result_seconds
+            _BATCH_TIMES_SQL, self._results_position, step.result_cutoff_time
         )
-        feed_seconds = self._limit_feed_retention(retention.feed_seconds, now)
-        feed_positions = list_expired_keys(_BATCH_TIMES_SQL, self._feed_position, feed_seconds)
+        feed_positions = list_expired_keys(_BATCH_TIMES_SQL, self._feed_position, step.feed_cutoff_time)
         sweep_number = now // retention.sweep_seconds
         if not (result_ids or result_positions or feed_positions):
             return self._eraser.erase_values(sweep_number, open_transaction)
         with open_transaction():
             if result_ids:
                 execute(_DELETE_RESULTS_SQL, (result_ids[-1],))
-                execute(_SET_EXPIRY_TIME_SQL, (msgpack.encode(now - retention.result_seconds),))
+                execute(_SET_EXPIRY_TIME_SQL, (step.encode_expiry_time(),))
             if feed_positions:
                 execute(_DELETE_FEED_SQL, {"last": feed_positions[-1], "entry": EXPIRED_ENTRY})
             if result_positions:
@@ -79,7 +76,7 @@ class RowExpiry:
         self._feed_position = max(feed_positions, default=self._feed_position)
         self._results_position = max(result_positions, default=self._results_position)
         is_erasing = self._eraser.erase_values(sweep_number, open_transaction)  # It may need the freed pages.
-        return is_erasing or max_count in map(len, (result_ids, result_positions, feed_positions))
+        return is_erasing or step.max_row_count in map(len, (result_ids, result_positions, feed_positions))
 
     def _limit_feed_retention(self, feed_seconds: int, now: float) -> int:
         if feed_seconds <= MIN_FEED_SECONDS or not self._lacks_space():

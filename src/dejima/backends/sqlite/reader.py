@@ -5,7 +5,6 @@ import time
 from collections.abc import Iterator
 from contextlib import suppress
 from functools import cached_property, lru_cache
-from itertools import islice
 from typing import Any
 
 import apsw
@@ -24,8 +23,7 @@ from dejima.backends.sqlite.triggers import (
     create_shared_view,
     list_named_views,
 )
-from dejima.engine.commits.feed import decode_batches, list_schemas
-from dejima.engine.commits.metadata import FEED_SCHEMAS
+from dejima.engine.commits.feed import FeedPager
 from dejima.engine.interface import CommittedChanges
 from dejima.engine.origin import ORIGIN_FUNCTION
 from dejima.engine.refusals import MAX_RESULT_BYTES, StepError, collect_result_rows
@@ -250,19 +248,16 @@ class SqliteReader:
         sql = "SELECT position, commits FROM dejima_commits WHERE position > ? ORDER BY position"
         cursor = self._connection.cursor()
         try:
-            batches = cursor.execute(sql, (after_position,))
-            return list(islice(decode_batches(batches, after_position, self._feed_schemas, tables), limit))
+            return self._feed.read_page(cursor.execute(sql, (after_position,)), after_position, limit, tables)
         except (StepError, *STATEMENT_ERRORS) as error:
             raise self.build_error(error) from None
         finally:
             cursor.close(True)
 
     @cached_property
-    def _feed_schemas(self) -> list[Any]:
-        encoded = self._connection.execute(
-            "SELECT value FROM dejima_metadata WHERE name = ?", (FEED_SCHEMAS,)
-        ).get
-        return list_schemas(encoded or b"", self.catalog.tables.values())
+    def _feed(self) -> FeedPager:
+        sql, execute = "SELECT value FROM dejima_metadata WHERE name = ?", self._connection.execute
+        return FeedPager(lambda name: execute(sql, (name,)).get or b"", self.catalog.tables.values())
 
     def build_error(self, error: Exception) -> RefusalError:
         if not isinstance(error, StepError):

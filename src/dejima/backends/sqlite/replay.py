@@ -1,6 +1,6 @@
 """Repeats captured row operations in their order."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import lru_cache
 from itertools import islice
 from operator import ne
@@ -17,6 +17,7 @@ from dejima.backends.sqlite.rowids import RowidAllocator
 from dejima.backends.sqlite.schema import StoredTable, list_virtual_tables
 from dejima.backends.sqlite.triggers import NEEDS_REPLAY_COPIES_FUNCTION
 from dejima.engine.chunks.encoding import iterate_operations
+from dejima.engine.commits.replay_plans import merge_adjacent_updates
 from dejima.engine.interface import Commit
 from dejima.errors import StorageError
 from dejima.rules.rows import RowGetter, build_getter
@@ -107,18 +108,6 @@ class _TableStatements:
         )
 
 
-def _merge_adjacent_updates(operations: Sequence[Any]) -> Iterator[Any]:
-    """A batch of writes to a hot row then takes one statement."""
-    remaining = iter(operations)
-    table, old, new = next(remaining)
-    for next_table, next_old, next_new in remaining:
-        if not ((next_old is new or next_old == new) and new and old and next_new and next_table == table):
-            yield table, old, new
-            table, old = next_table, next_old
-        new = next_new
-    yield table, old, new
-
-
 class Replayer:
     """Foreign keys stay on unless they interfere, because switching them expires all prepared statements."""
 
@@ -163,7 +152,7 @@ class Replayer:
         if len(operations) < 3:
             self._replay_each(operations)
             return
-        merged = _merge_adjacent_updates(operations)
+        merged = merge_adjacent_updates(operations)
         while chunk := list(islice(merged, _MAX_BULK_COUNT)):
             replayed_count = self._replay_in_bulk(chunk) if len(chunk) >= _MIN_BULK_COUNT else 0
             self._replay_each(chunk[replayed_count:])

@@ -3,7 +3,7 @@
 import math
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import UTC, datetime, timedelta
 from itertools import chain, groupby, islice
 from typing import Any
@@ -11,6 +11,7 @@ from typing import Any
 from msgspec import Raw, Struct, msgpack, structs
 
 from dejima.engine.chunks.encoding import split_rows
+from dejima.engine.commits.metadata import FEED_SCHEMAS
 from dejima.engine.interface import Commit, CommittedChanges, Operations
 from dejima.engine.refusals import StepError
 from dejima.engine.waiting import yield_if_due
@@ -20,8 +21,6 @@ from dejima.sql.definitions import Table
 
 MAX_ENTRY_BYTES = 64 * 2**20
 EXPIRED_ENTRY = msgpack.encode([])
-MIN_EXPIRY_ROW_COUNT = 4096
-"""The feed entries, and the results, that one step of expiry may delete."""
 MAX_FEED_ROW_COUNT = 100_000
 """A reader holds a whole commit in memory, so the feed omits the largest tables of a larger one."""
 MAX_PAGE_BYTES = 2**20
@@ -142,6 +141,22 @@ def _list_recreated_tables(schemas: list[Any], index: int) -> set[str]:
     """
     added_tables = set(schemas[index + 1][1]).difference(schemas[index][1])
     return {name for name in added_tables if any(name in (tables or ()) for _, tables in schemas[:index])}
+
+
+class FeedPager:
+    """Implements `Reader.read_changes` for one connection, which does not outlast a migration."""
+
+    def __init__(self, read_metadata: Callable[[str], bytes], tables: Iterable[Table]) -> None:
+        self._read_metadata, self._tables = read_metadata, tables
+        self._schemas: list[Any] = []
+
+    def read_page(
+        self, batches: Iterable[Any], position: int, limit: int, tables: frozenset[str]
+    ) -> list[CommittedChanges]:
+        """`batches` yields the (last position, feed entry) of each stored row after `position`, in order."""
+        if not self._schemas:
+            self._schemas = list_schemas(self._read_metadata(FEED_SCHEMAS), self._tables)
+        return list(islice(decode_batches(batches, position, self._schemas, tables), limit))
 
 
 def decode_batches(

@@ -1,14 +1,13 @@
-"""Deletes old idempotency results and feed entries in bounded steps."""
+"""Executes each step of expiry as one statement."""
 
 import math
-
-from msgspec import msgpack
 
 from dejima.backends.postgresql.catalog.queries import COMMITS_TABLE, OWN_SCHEMA, RESULTS_TABLE
 from dejima.backends.postgresql.connection import Connection
 from dejima.backends.postgresql.lock_timeouts import execute_with_lock_timeout
 from dejima.config.model import Retention
-from dejima.engine.commits.feed import EXPIRED_ENTRY, MIN_EXPIRY_ROW_COUNT
+from dejima.engine.commits.expiry import ExpiryPlanner
+from dejima.engine.commits.feed import EXPIRED_ENTRY
 from dejima.engine.commits.metadata import RESULT_EXPIRY_TIME
 
 _EXPIRY_SQL = f"""
@@ -38,26 +37,24 @@ SELECT (TABLE last_expired), CASE count(*) WHEN $5 THEN max(stored_at) ELSE $4::
 FROM results"""
 
 
-class RowExpiry:
-    """Each step starts where the last one ended: an old snapshot keeps the deleted rows in the indexes.
-
-    The newest expired batch keeps its row without contents, because it may hold the applied position.
-    """
+class RowExpiry(ExpiryPlanner):
+    """Each step starts where the last one ended: an old snapshot keeps the deleted rows in the indexes."""
 
     def __init__(self) -> None:
-        self._new_result_count = 0
+        super().__init__()
         self._min_position, self._min_stored_time = 0, -math.inf
 
-    def record_results(self, result_count: int, now: float) -> None:
-        self._new_result_count += result_count
+    def record_batch(self, result_count: int, now: float) -> None:
+        self.record_results(result_count)
         self._min_stored_time = min(self._min_stored_time, now)
 
     def expire_rows(self, connection: Connection, now: float, retention: Retention) -> bool:
-        """Take one step, whose limit grows with the new results. Return whether more rows may be due."""
-        max_count, self._new_result_count = MIN_EXPIRY_ROW_COUNT + 2 * self._new_result_count, 0
-        feed_range = self._min_position, now - retention.feed_seconds
-        result_range = self._min_stored_time, now - retention.result_seconds
-        expiry_time = msgpack.encode(result_range[1])
-        call = connection.bind_values(_EXPIRY_SQL, *feed_range, *result_range, max_count, expiry_time)
+        """Take one step, and return whether more rows may be due."""
+        step = self.plan_step(now, retention.feed_seconds, retention.result_seconds)
+        feed_range = self._min_position, step.feed_cutoff_time
+        result_range = self._min_stored_time, step.result_cutoff_time
+        call = connection.bind_values(
+            _EXPIRY_SQL, *feed_range, *result_range, step.max_row_count, step.encode_expiry_time()
+        )
         [(self._min_position, self._min_stored_time, _)] = execute_with_lock_timeout(connection, call)[0]
         return bool(self._min_position > feed_range[0] or self._min_stored_time < result_range[1])

@@ -1,7 +1,5 @@
-"""Turns captured row operations into a few set-based statements.
+"""Turns the net changes of `dejima.engine.commits.replay_plans` into a few set-based statements.
 
-Operations on one row merge into its net change, so no statement names a row twice. An update that changes the
-input of a unique index is not merged: it runs alone, after all earlier operations on its table.
 
 A statement can use only the index of its table's identity, and locks only the partitions of its rows.
 """
@@ -9,7 +7,6 @@ A statement can use only the index of its table's identity, and locks only the p
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from functools import lru_cache, partial
-from graphlib import CycleError, TopologicalSorter
 from itertools import repeat
 from operator import ne
 from typing import Any
@@ -24,8 +21,8 @@ from dejima.backends.postgresql.schema.triggers import EXECUTE_FUNCTION
 from dejima.backends.postgresql.trials.notifications import build_send_statement
 from dejima.backends.postgresql.values import get_column_type
 from dejima.config.model import ColumnType
+from dejima.engine.commits.replay_plans import NetChangePlanner, net_keyless_operations, sort_parents_first
 from dejima.engine.refusals import MAX_RESULT_BYTES
-from dejima.rules.locks.schema import TableSchema
 from dejima.rules.rows import build_getter
 from dejima.sql.catalog import NOTIFICATION_TABLE
 from dejima.sql.text import quote_name, quote_names, quote_text
@@ -227,8 +224,6 @@ class _TableWriter:
 
 
 class _KeylessTablePlanner:
-    """Treats the table as a multiset, whose net change is deletions followed by insertions."""
-
     def __init__(self, table: StoredTable) -> None:
         first_columns = {
             name: None
@@ -246,27 +241,18 @@ class _KeylessTablePlanner:
         )
 
     def add_statements(self, operations: Sequence[Any], statements: list[ReplayStatement]) -> None:
-        inserted: dict[str, list[_Image]] = {}
+        deleted, inserted = net_keyless_operations(operations, self._width)
         rows_by_sql: dict[str, list[_Image]] = {}
-        for _, old, new in operations:
-            if old and (equal_rows := inserted.get(repr(tuple(old[: self._width])))):
-                equal_rows.pop()
-            elif old:
-                sql = self._get_delete_sql(tuple(value is None for value in self._get_indexed_values(old)))
-                rows_by_sql.setdefault(sql, []).append(old)
-            if new:
-                inserted.setdefault(repr(tuple(new[: self._width])), []).append(new)
-        rows_by_sql[self._writer.insert_sql] = [row for rows in inserted.values() for row in rows]
+        for old in deleted:
+            sql = self._get_delete_sql(tuple(value is None for value in self._get_indexed_values(old)))
+            rows_by_sql.setdefault(sql, []).append(old)
+        rows_by_sql[self._writer.insert_sql] = inserted
         statements += self._writer.list_statements(rows_by_sql)
 
 
 class _TablePlanner:
     def __init__(self, table: StoredTable) -> None:
-        columns = table.layout.columns
-        schema = TableSchema(table.definition, columns, POSTGRESQL_DIALECT)
-        unique_inputs = {name for index in schema.unique_indexes for name in schema.list_index_inputs(index)}
-        self._get_unique_inputs = build_getter(columns, unique_inputs)
-        self._get_identity = build_getter(columns, table.layout.identity)
+        self._list_rounds = NetChangePlanner(table.definition, table.layout, POSTGRESQL_DIALECT).list_rounds
         # A list of values selects partitions only by the first column of a key.
         self._max_single_row_count = math.inf if table.has_composite_partition_key else _MAX_SINGLE_ROW_COUNT
         self._writers = {is_single: _TableWriter(table, is_single=is_single) for is_single in (False, True)}
@@ -277,26 +263,8 @@ class _TablePlanner:
             for sql, row in writer.convert_change(*operations[0][1:]):
                 statements.append((sql, writer.encode_rows([row])[0]))
             return
-        changes: list[list[Any]] = []
-        live_changes: dict[object, list[Any]] = {}
-        for _, old, new in operations:
-            if old is not None and not self._can_merge(old, new):
-                self._add_independent_changes(changes, statements)
-                self._add_independent_changes([(old, new)], statements)
-                changes, live_changes = [], {}
-                continue
-            change = None if old is None else live_changes.pop(tuple(self._get_identity(old)), None)
-            if change is None:
-                changes.append(change := [old, new])
-            change[1] = new
-            if new is not None:
-                live_changes[tuple(self._get_identity(new))] = change
-        self._add_independent_changes(changes, statements)
-
-    def _can_merge(self, old: Any, new: Any) -> bool:
-        """`ne` finds a NaN different from itself, so a key with one is never merged."""
-        get_inputs = self._get_unique_inputs
-        return not any(map(ne, get_inputs(old), get_inputs(new or old)))
+        for changes in self._list_rounds(operations):
+            self._add_independent_changes(changes, statements)
 
     def _add_independent_changes(self, changes: Sequence[Any], statements: list[ReplayStatement]) -> None:
         """Deletions run first, because they release the unique values that insertions may claim."""
@@ -317,7 +285,9 @@ class Replayer:
         self._reactive_tables = {
             name for name, table in tables.items() if table.definition.triggers or table.has_deferrable_index
         }
-        self._ranks = {name: rank for rank, name in enumerate(self._sort_parents_first(tables))}
+        order, cyclic_tables = sort_parents_first(table.definition for table in tables.values())
+        self._ranks = {name: rank for rank, name in enumerate(order)}
+        self._reactive_tables |= cyclic_tables
         referenced: dict[str, set[str]] = {name: set() for name in tables}
         for key in (key for table in tables.values() for key in table.definition.foreign_keys):
             referenced.get(key.parent_table, set()).update(key.parent_columns)
@@ -333,19 +303,6 @@ class Replayer:
             for name, names in referenced.items()
             if names
         }
-
-    def _sort_parents_first(self, tables: Mapping[str, StoredTable]) -> list[str]:
-        """Tables on a cycle of foreign keys have no such order, so they count as reactive."""
-        parents = {
-            name: [key.parent_table for key in table.definition.foreign_keys]
-            for name, table in tables.items()
-        }
-        while True:
-            try:
-                return list(TopologicalSorter(parents).static_order())
-            except CycleError as error:
-                self._reactive_tables.update(error.args[1])
-                parents |= {name: [] for name in error.args[1]}
 
     def list_statements(self, operations: Iterable[Any]) -> list[ReplayStatement]:
         operations_by_table: dict[str, list[Any]] = {}
