@@ -7,12 +7,8 @@ from pathlib import Path
 
 from dejima import __version__
 from dejima.config.document import Section, load_document, split_address, suggest_name
-from dejima.config.levels import (
-    DEFAULT_PROTOCOL_LEVEL,
-    MAX_PROTOCOL_LEVEL,
-    MIN_PROTOCOL_LEVEL,
-    check_gated_keys,
-)
+from dejima.config.gated_keys import check_gated_keys
+from dejima.config.levels import DEFAULT_PROTOCOL_LEVEL, MAX_PROTOCOL_LEVEL, MIN_PROTOCOL_LEVEL
 from dejima.config.model import Alliance, ColumnType, Group, Settings, SharedTable, Suspension
 from dejima.config.templates import PLACEHOLDER, MemberSets, expand_template
 

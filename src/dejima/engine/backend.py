@@ -12,7 +12,6 @@ from dejima.model.transactions import StatementResult
 from dejima.sql.catalog import Catalog
 
 if TYPE_CHECKING:
-    from dejima.engine.chunks.encoding import ChunkList
     from dejima.rules.views.inspection import ViewInspector
 
 Operation = tuple[str, Row | None, Row | None]
@@ -146,17 +145,6 @@ class SupportsForeignKeyDeferral(Protocol):
 
     def check_foreign_keys(self, operations: Sequence[Operation]) -> None:
         """Raise `StepError` for a violation by `operations` that `check_deferred_constraints` would miss."""
-
-
-@runtime_checkable
-class SupportsSpilling(Protocol):
-    """A backend that can compress the operations of a trial which undoes nothing, as they arrive."""
-
-    def spill_operations(self, chunks: "ChunkList") -> AbstractContextManager[None]:
-        """Let one trial put its operations into `chunks` in order, instead of or as well as `operations`."""
-
-    def get_spilled_count(self) -> int:
-        """Return how many of that trial's `operations` are in `chunks` too."""
 
 
 @runtime_checkable

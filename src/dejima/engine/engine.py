@@ -5,8 +5,8 @@ from typing import Any
 
 from dejima.config.model import Alliance, PeerConfig, Retention, SharedTable
 from dejima.engine.absent_members import names_absent_members
-from dejima.engine.backend import Backend, SupportsSerialChunks, SupportsSpilling
-from dejima.engine.chunks.encoding import ChunkList, PackedEffects, iterate_operations
+from dejima.engine.backend import Backend, SupportsSerialChunks
+from dejima.engine.chunks.encoding import ChunkList, PackedEffects, SupportsSpilling, iterate_operations
 from dejima.engine.chunks.final_changes import FinalChangeAnalysis
 from dejima.engine.chunks.serial_chunks import SerialChunkRunner
 from dejima.engine.claims.detection import find_claimed_range

@@ -14,7 +14,6 @@ from dejima.model.changes import LockKey, LockSet, Row, RowChange, RowUpdate, Si
 from dejima.model.transactions import AmendedRow, Refusal, Statement, StatementResult
 
 if TYPE_CHECKING:
-    from dejima.engine.chunks.encoding import PackedEffects
     from dejima.sql.catalog import Catalog
     from dejima.sql.definitions import Table
 
@@ -363,14 +362,6 @@ class Database(CommitStore, Protocol):
 
     def capture_statements(self, statements: Sequence[Statement]) -> Trial:
         """Run a partial step, and return its operations as chunks. It has none if they could not be kept."""
-
-    def run_serial_trial(
-        self, list_steps: Callable[[], Iterable[Step]], effects: "PackedEffects"
-    ) -> Trial | None:
-        """Run the chunks of one step in order, and put its operations and net changes into `effects`.
-
-        The result has only the refusal and the locks. It is None if the step must run undivided.
-        """
 
     def list_final_tables(self, group: str | None, chunks: Sequence[bytes]) -> list[tuple[str, str]]:
         """Return each (group, shared table) whose change by one chunk no other chunk can replace or hide.

@@ -12,6 +12,7 @@ from dejima.backends.sqlite.dialect import SQLITE_DIALECT
 from dejima.config.model import ColumnType
 from dejima.proofs.formulas import Formula
 from dejima.proofs.obligations import GET_PUT, DatalogObligation
+from dejima.proofs.selection import load_semantics_class
 from dejima.proofs.symbolic.constraints import iterate_constraints
 from dejima.proofs.symbolic.effects import find_affected_tables
 from dejima.proofs.symbolic.logic import (
@@ -28,7 +29,6 @@ from dejima.proofs.symbolic.logic import (
 from dejima.proofs.symbolic.queries import create_scope
 from dejima.proofs.symbolic.relations import Branch, Multiplicity, Relation, Values, declare_relation
 from dejima.proofs.symbolic.scopes import State
-from dejima.proofs.symbolic.selection import get_semantics_class
 from dejima.proofs.symbolic.semantics import Semantics
 from dejima.proofs.symbolic.sqlite import SqliteSemantics
 from dejima.proofs.symbolic.values import SHARED_TYPE_KINDS, Value, are_identical, declare_value, list_terms
@@ -204,7 +204,7 @@ def _list_differences(left: Relation, right: Relation) -> list[Term]:
 def build_datalog_formula(obligation: DatalogObligation) -> Formula:
     """Rules compare values exactly on every database, as SQLite compares values without affinity."""
     program, catalog, semantics = obligation.program, obligation.catalog, SqliteSemantics()
-    has_conditions = get_semantics_class(catalog.dialect) is type(semantics)  # Others would be misread.
+    has_conditions = load_semantics_class(catalog.dialect) is type(semantics)  # Others would be misread.
     tables = {
         name: _restrict_table(catalog.tables[name], program.sources, has_conditions)
         for name in program.sources

@@ -9,12 +9,12 @@ from dejima.config.model import ColumnType
 from dejima.engine.origin import ORIGIN_FUNCTION
 from dejima.proofs.formulas import Formula
 from dejima.proofs.obligations import SqlObligation
+from dejima.proofs.selection import load_semantics_class
 from dejima.proofs.symbolic.constraints import declare_state, iterate_constraints
 from dejima.proofs.symbolic.logic import FALSE, NotModelledError, Term, conjoin, disjoin, negate
 from dejima.proofs.symbolic.queries import create_scope, translate_query
 from dejima.proofs.symbolic.relations import Branch, Multiplicity, Relation, Values
 from dejima.proofs.symbolic.scopes import State
-from dejima.proofs.symbolic.selection import get_semantics_class
 from dejima.proofs.symbolic.syntax import parse_sql
 from dejima.proofs.symbolic.values import NULL, TEXT_KINDS, Kind, are_identical, build_value
 from dejima.proofs.symbolic.writes import execute_statement
@@ -32,7 +32,7 @@ class SqlLawEncoder:
     def __init__(self, obligation: SqlObligation, parameter_names: Sequence[str]) -> None:
         self._obligation = obligation
         self._catalog = obligation.catalog
-        self._semantics = get_semantics_class(self._catalog.dialect)()
+        self._semantics = load_semantics_class(self._catalog.dialect)()
         self._columns = obligation.shared_table.columns
         self._rows = {
             row_name: tuple(map(self._semantics.declare_parameter, self._columns.values()))

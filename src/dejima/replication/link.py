@@ -5,14 +5,12 @@ from abc import ABC, abstractmethod
 from collections import deque
 from contextlib import closing
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import Protocol
 
 from dejima.runtime.mirror_client import RemoteMirror, TemporaryCopyError
+from dejima.storage.directory import LogDirectory
 from dejima.storage.interface import LogFrame, MirrorUnavailableError
 from dejima.storage.log import repair_copy
-
-if TYPE_CHECKING:
-    from dejima.replication.replicator import Replicator
 
 RETRY_SECONDS = 0.1
 COPY_RETRY_SECONDS = 5.0
@@ -25,10 +23,20 @@ MAX_REQUEST_FRAME_COUNT = 64
 MAX_REQUEST_BYTES = 1 << 20
 
 
+class LinkSource(Protocol):
+    """The members of `Replicator` that its links use."""
+
+    local: LogDirectory
+    last_frame: LogFrame | None
+    round_number: int
+
+    def finish_rounds(self) -> None: ...
+
+
 class LogLink(ABC):
     """Brings the remote copy up to date while the peer keeps writing, and then sends it every frame."""
 
-    def __init__(self, replicator: "Replicator[Any]", client: RemoteMirror, copy_name: str) -> None:
+    def __init__(self, replicator: LinkSource, client: RemoteMirror, copy_name: str) -> None:
         self.is_streaming = False
         """The copy has caught up. Until then, it may take long to answer."""
         self.answered_round = -1

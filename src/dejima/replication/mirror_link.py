@@ -18,7 +18,7 @@ logger = logging.getLogger(__name__)
 class MirrorLink(LogLink):
     def __init__(self, replicator: "MirrorReplicator", client: RemoteMirror, database_path: Path | None):
         super().__init__(replicator, client, "mirror")
-        self._database_path = database_path
+        self._owner, self._database_path = replicator, database_path
         self._frame_lag = 0
 
     async def _connect(self) -> None:
@@ -36,15 +36,15 @@ class MirrorLink(LogLink):
 
     async def _finish_catch_up(self) -> int:
         summary = await asyncio.to_thread(self._client.describe_log)
-        if not self._replicator.is_available:
+        if not self._owner.is_available:
             logger.info("mirror_available")
-            self._replicator.set_available(True)
+            self._owner.set_available(True)
         return summary.next_sequence
 
     def _handle_failure(self, cause: str) -> None:
-        if self._replicator.is_available:
+        if self._owner.is_available:
             logger.error("mirror_unavailable", extra={"cause": cause})
-            self._replicator.set_available(False)
+            self._owner.set_available(False)
 
 
 class MirrorReplicator(Replicator[MirrorLink]):

@@ -2,19 +2,38 @@
 
 import asyncio
 import logging
-from typing import TYPE_CHECKING
+from collections.abc import Callable
+from pathlib import Path
+from typing import Protocol
 
-from dejima.replication.link import LogLink
-from dejima.replication.messages import REQUEST_TIMEOUT_SECONDS, Follow, MarkVerified, StandbyClient
+from dejima.replication.link import LinkSource, LogLink
+from dejima.replication.messages import (
+    REQUEST_TIMEOUT_SECONDS,
+    Follow,
+    MarkVerified,
+    StandbyClient,
+    StandbyState,
+)
 
-if TYPE_CHECKING:
-    from dejima.replication.primary import Primary
+
+class StandbySource(LinkSource, Protocol):
+    """The members of `Primary` that its links use."""
+
+    epoch: int
+    database_path: Path | None
+    has_database: asyncio.Event
+    read_retention_time: Callable[[], float]
+
+    async def authorize_repair(self, link: "StandbyLink", state: StandbyState) -> None: ...
+
+    def review_standbys(self) -> None: ...
+
 
 logger = logging.getLogger(__name__)
 
 
 class StandbyLink(LogLink):
-    def __init__(self, primary: "Primary", index: int, client: StandbyClient) -> None:
+    def __init__(self, primary: StandbySource, index: int, client: StandbyClient) -> None:
         super().__init__(primary, client, "standby")
         self.index = index
         self.client = client

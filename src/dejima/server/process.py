@@ -14,6 +14,7 @@ from pathlib import Path
 from dejima import __version__
 from dejima.config.alliance import ALLIANCE_FILE_NAME
 from dejima.config.document import split_address
+from dejima.config.gated_keys import check_gated_keys
 from dejima.config.launch import (
     RELOAD_MODE_FILE_NAME,
     Launch,
@@ -22,7 +23,6 @@ from dejima.config.launch import (
     ReloadMode,
     WitnessLaunch,
 )
-from dejima.config.levels import check_gated_keys
 from dejima.errors import DejimaError
 from dejima.protocol.interface import PeerStatus
 from dejima.runtime.gossip import Gossip

@@ -9,8 +9,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from dejima.backends.connect import find_system
-from dejima.backends.sqlite.system import MEMORY_URL
+from dejima.backends.connect import MEMORY_URL, find_system
 from dejima.config.alliance import ALLIANCE_FILE_NAME, load_alliance
 from dejima.config.document import suggest_name
 from dejima.config.model import Alliance, PeerConfig, Share

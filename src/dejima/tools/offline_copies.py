@@ -5,8 +5,7 @@ from contextlib import ExitStack, closing
 from functools import cache, partial
 from pathlib import Path
 
-from dejima.backends.connect import select_system
-from dejima.backends.sqlite.system import get_sqlite_path
+from dejima.backends.connect import get_sqlite_path, select_system
 from dejima.client import Client, ClientError
 from dejima.config.model import Alliance, Group, SharedTable
 from dejima.config.peer import MANAGED_POSTGRESQL, load_peer

@@ -2,17 +2,16 @@
 
 import re
 import threading
+from collections.abc import Iterator
 from functools import lru_cache
 from itertools import chain
-from typing import TYPE_CHECKING, NoReturn
+from typing import Any, NoReturn, Protocol
 
+from dejima.engine.interface import Reader
 from dejima.engine.refusals import StepError
 from dejima.model.transactions import RefusalError, Status
 from dejima.sql.catalog import Catalog
 from dejima.sql.text import quote_name
-
-if TYPE_CHECKING:
-    from dejima.backends.sqlite.reader import SqliteReader
 
 REFUSAL_FUNCTION = "dejima_refuse_spelling"
 UUID_PATTERN = re.compile(r"(\{)?[0-9a-f]{8}(-?)(?:[0-9a-f]{4}\2){3}[0-9a-f]{12}(?(1)\})", re.IGNORECASE)
@@ -61,7 +60,18 @@ def list_spellings(canonical_text: str) -> list[str]:
     return [canonical_text if _NUMBER_PATTERN.fullmatch(each) else each for each in texts]
 
 
-def scan_column(reader: "SqliteReader", column: ColumnName, type_name: str) -> IrregularSpellings | None:
+class ColumnReader(Reader, Protocol):
+    """The members of `SqliteReader` with which columns are scanned."""
+
+    @property
+    def catalog(self) -> Catalog: ...
+
+    def stream_rows(self, sql: str, **parameters: str) -> Iterator[Any]: ...
+
+    def read_position(self) -> int: ...
+
+
+def scan_column(reader: ColumnReader, column: ColumnName, type_name: str) -> IrregularSpellings | None:
     """Return None if every value of `column` is canonical."""
     table, name = map(quote_name, column)
     condition = _NONCANONICAL_CONDITIONS[type_name].format(name)
@@ -77,7 +87,7 @@ def build_prefix_query(column: ColumnName) -> str:
     return f"SELECT 1 FROM {table} WHERE {name} COLLATE BINARY BETWEEN :prefix AND :prefix || '~' LIMIT 1"
 
 
-def find_case_variants(reader: "SqliteReader", column: ColumnName, canonical_text: str) -> list[str]:
+def find_case_variants(reader: ColumnReader, column: ColumnName, canonical_text: str) -> list[str]:
     """Return how the indexed `column` may spell a UUID. Each letter takes one probe per case."""
     sql, variants = build_prefix_query(column), []
     for text in {each.lower() for each in list_spellings(canonical_text)}:
@@ -110,7 +120,7 @@ class SpellingTracker:
         """An entry outlives its rows, because a snapshot may still read them."""
 
     def find_noncanonical_columns(
-        self, reader: "SqliteReader", columns: frozenset[ColumnName], type_name: str
+        self, reader: ColumnReader, columns: frozenset[ColumnName], type_name: str
     ) -> dict[ColumnName, IrregularSpellings]:
         """Return those of `columns` that hold, or have held, a non-canonical value."""
         with self._lock:
@@ -127,7 +137,7 @@ class SpellingTracker:
                 each: self._noncanonical_columns[each] for each in columns & self._noncanonical_columns.keys()
             }
 
-    def _follow_feed(self, reader: "SqliteReader") -> None:
+    def _follow_feed(self, reader: ColumnReader) -> None:
         position, tables = reader.read_position(), frozenset(self._scanned_columns)
         while tables and 0 < position - self._position <= _MAX_FOLLOWED_COMMIT_COUNT:
             try:

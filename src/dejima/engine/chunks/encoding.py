@@ -4,9 +4,10 @@ import sys
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import AbstractContextManager
 from functools import partial
 from itertools import chain, islice
-from typing import Any
+from typing import Any, Protocol, runtime_checkable
 
 from msgspec import Raw, msgpack
 
@@ -225,3 +226,14 @@ def iterate_operations(commit: Commit) -> Iterator[Operations]:
     """Yield all operations of `commit` in order, one chunk at a time."""
     yield commit.operations
     yield from map(unpack_operations, commit.chunks)
+
+
+@runtime_checkable
+class SupportsSpilling(Protocol):
+    """A backend that can compress the operations of a trial which undoes nothing, as they arrive."""
+
+    def spill_operations(self, chunks: ChunkList) -> AbstractContextManager[None]:
+        """Let one trial put its operations into `chunks` in order, instead of or as well as `operations`."""
+
+    def get_spilled_count(self) -> int:
+        """Return how many of that trial's `operations` are in `chunks` too."""

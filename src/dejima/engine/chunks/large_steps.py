@@ -5,8 +5,9 @@ their combination is what running the chunks one after another gives.
 """
 
 from array import array
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
+from typing import Protocol
 
 from dejima.config.model import Settings
 from dejima.engine.chunks.encoding import (
@@ -99,7 +100,17 @@ def capture_step(database: Database, settings: Settings, step: Step) -> Trial:
     return Trial([Accepted([], {}, chunks=tuple(operations.chunks))], {})
 
 
-def run_large_step(database: Database, settings: Settings, job: RunLargeStep) -> Trial:
+class ChunkDatabase(Database, Protocol):
+    def run_serial_trial(
+        self, list_steps: Callable[[], Iterable[Step]], effects: PackedEffects
+    ) -> Trial | None:
+        """Run the chunks of one step in order, and put its operations and net changes into `effects`.
+
+        The result has only the refusal and the locks. It is None if the step must run undivided.
+        """
+
+
+def run_large_step(database: ChunkDatabase, settings: Settings, job: RunLargeStep) -> Trial:
     """Raise `StepError` past a size limit."""
     merger, list_steps = TrialMerger(settings), partial(map, partial(unpack_step, job.step), job.chunks)
     if job.chunks and (trial := database.run_serial_trial(list_steps, merger)) is not None:

@@ -1,31 +1,18 @@
 """Lets the database's own planner choose among hypothetical indexes."""
 
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, cast
 
-from dejima.backends.sqlite.database import SqliteDatabase
 from dejima.engine.engine import Engine
 from dejima.engine.shares import SharedView
 from dejima.engine.views.deltas import KeyFinder
 from dejima.proofs.obligations import restrict_catalog
-from dejima.proofs.plans.interface import Candidate, Plan, Planner
-from dejima.proofs.plans.sqlite import SqlitePlanner
+from dejima.proofs.plans.interface import Candidate, Plan
+from dejima.proofs.selection import create_planner
 from dejima.sql.parsing import parse_statement
 from dejima.sql.tree import exp
 
-if TYPE_CHECKING:
-    from dejima.backends.postgresql.database import PostgresqlDatabase
-
 MAX_INDEX_WIDTH = 2
 """A write locks every prefix of every index, so a wide index costs more than it saves."""
-
-
-def _create_planner(database: Engine) -> Planner:
-    if isinstance(database, SqliteDatabase):
-        return SqlitePlanner(database.connection)
-    from dejima.proofs.plans.postgresql import PostgresqlPlanner
-
-    return PostgresqlPlanner(cast("PostgresqlDatabase", database).trial_connection)
 
 
 def _is_compared_with_constant(column: exp.Column) -> bool:
@@ -43,7 +30,7 @@ class IndexAdvisor:
         self._executor = database.executor
         self._joins = database.joins
         self._catalog = database.executor.backend.catalog
-        self._explain_statement = _create_planner(database).explain_statement
+        self._explain_statement = create_planner(database).explain_statement
 
     def list_warnings(self, view: SharedView) -> list[str]:
         keys_by_problem: dict[str, dict[str, None]] = {}

@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterator, Sequence
 from typing import Any
 
-from dejima.backends.postgresql.connection import Connection
+from dejima.backends.postgresql.database import PostgresqlDatabase
 from dejima.backends.postgresql.statements import build_query
 from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.proofs.plans.interface import Candidate, Plan, name_candidates
@@ -23,8 +23,8 @@ FROM pg_index JOIN pg_class ON pg_class.oid = indexrelid WHERE relname !~ '^pg_'
 class PostgresqlPlanner:
     """Implements `Planner`."""
 
-    def __init__(self, connection: Connection) -> None:
-        self._connection = connection
+    def __init__(self, database: PostgresqlDatabase) -> None:
+        self._connection = database.trial_connection
 
     def explain_statement(self, sql: str, candidates: Sequence[Candidate] = ()) -> Plan:
         by_name = name_candidates(candidates)

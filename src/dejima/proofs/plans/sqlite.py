@@ -4,8 +4,7 @@ import re
 from collections import defaultdict
 from collections.abc import Sequence
 
-import apsw
-
+from dejima.backends.sqlite.database import SqliteDatabase
 from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.proofs.plans.interface import Candidate, Plan, name_candidates
 from dejima.sql.locking import remove_locking_clauses
@@ -21,8 +20,8 @@ _INDEX_PATTERN = re.compile(r"INDEX (\w+) \((.+)\)")
 class SqlitePlanner:
     """Implements `Planner`. It drops the statistics, because they would justify scans of small tables."""
 
-    def __init__(self, connection: apsw.Connection) -> None:
-        self._connection = connection
+    def __init__(self, database: SqliteDatabase) -> None:
+        self._connection = connection = database.connection
         if connection.table_exists("main", "sqlite_stat1"):
             connection.execute("DROP TABLE sqlite_stat1; DROP TABLE IF EXISTS sqlite_stat4")
             connection.pragma("writable_schema", "RESET")
