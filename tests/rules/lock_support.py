@@ -39,12 +39,13 @@ class LockedDatabase:
             assert "trigger recursion" in str(error) or "triggers nested" in str(error), error
             return None
 
-    def run_trial(self, sql, parameters=(), allows_spans=False):
+    def run_trial(self, sql, parameters=()):
         """Return the outcome and the lock set of a statement, and roll it back."""
         locks = {}
         plan = self.planner.compile_statement(sql)
         self.connection.execute("BEGIN")
-        (plan.read_plan.add_range_locks if allows_spans else plan.add_read_locks)(parameters, locks)
+        execute = self.connection.execute
+        plan.add_read_locks(parameters, locks, RowSource(execute, run_query=execute))
         outcome = self.execute_statement(sql, parameters)
         if outcome is None:
             plan.add_failure_locks(parameters, locks)

@@ -33,7 +33,7 @@ def database():
     [
         ("SELECT * FROM ride WHERE id = :k", {"k": "7"}, [("ride(id)", 7)]),
         ("SELECT * FROM ride WHERE rowid IN (?2, ?1, NULL)", (7, 8.0), [("ride(id)", 7), ("ride(id)", 8)]),
-        ("SELECT * FROM ride WHERE zone = 30 AND fare > 1", (), [("ride(zone)", 30)]),
+        ("SELECT * FROM ride WHERE zone = 30 AND fare <> 1", (), [("ride(zone)", 30)]),
         ("SELECT * FROM ride WHERE fare = 10", (), [("ride",)]),
         ("SELECT * FROM driver WHERE name = 'ANN'", (), [("driver(name)", "ann")]),
         (

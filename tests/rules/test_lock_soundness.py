@@ -1,10 +1,13 @@
 """Random statements whose lock sets do not conflict commute on SQLite, with equal results."""
 
 import re
+from dataclasses import replace
 from random import Random
 
 import pytest
 
+from dejima.model import spans
+from dejima.rules.locks import ranges
 from dejima.rules.locks.planner import LockPlanner
 from dejima.rules.locks.statements import StatementPlan
 from tests.rules.lock_support import LockedDatabase, has_conflict
@@ -31,6 +34,8 @@ GRAMMAR = {
     "column": ["k", "k", "k", "x", "x", "y"],
     "literal": [*"1234512345", "'1'", "'02'", "3.0", "' 4'", "2.5", "'2.5'", "'p'", "'P'", "'p '", "NULL"],
     "value": ["<literal>", ":p", ":q"],
+    "comparison": ["<", "<=", ">", ">="],
+    "limit": [*["<value>"] * 4, "<value> + 1", "-<value>", "<value> || ''", "(SELECT <value>)"],
     "relation": ["<table>", "<table>", "<table>", "<table>", "v", "(<query>)"],
     "join": ["JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"],
     "compound": ["UNION", "UNION ALL", "EXCEPT", "INTERSECT"],
@@ -41,6 +46,11 @@ GRAMMAR = {
         "<column> IS <value>",
         "t.<column> BETWEEN <value> AND <value>",
         "<value> < t.<column>",
+        *["t.<column> <comparison> <limit>"] * 5,
+        "<limit> <comparison> t.<column>",
+        "+t.<column> <comparison> <limit>",
+        "t.<column> <comparison> <limit> COLLATE NOCASE",
+        "t.<column> = <value> AND t.<column> <comparison> <limit>",
         "<column> IN (<value>, <value>)",
         "(x, y) = (<value>, <value>)",
         "<filter> AND <filter>",
@@ -73,6 +83,7 @@ GRAMMAR = {
         "INSERT <policy> INTO <table> VALUES (coalesce(<value>, 6), <source>, <value>)",
         "UPDATE <policy> <table> SET <column> = <source> WHERE <column> = <value>",
         "DELETE FROM <table> WHERE <column> = <value>",
+        "UPDATE <policy> <table> SET <column> = <source> WHERE <column> <comparison> <value>",
     ],
     "insert": ["INSERT <policy> INTO <table> VALUES (:key, <value>, <value>)"],
     "statement": [
@@ -131,9 +142,7 @@ def find_violations(seed):
     random = Random(seed)
     database, schema = generate_database(random)
     statements = [generate_statement(random) for _ in range(80)]
-    trials = [
-        (statement, *database.run_trial(*statement, allows_spans=seed % 3 == 0)) for statement in statements
-    ]
+    trials = [(statement, *database.run_trial(*statement)) for statement in statements]
     pair_count, violations = 0, []
     for first, first_outcome, first_locks in trials:
         if first_outcome is None or not first_outcome[1]:
@@ -160,9 +169,21 @@ def test_statements_without_a_lock_conflict_commute():
     assert total_pair_count > 20_000
 
 
+def find_unconverted_bounds(limit, ordering, *arguments, find_bounds=ranges._find_bounds):
+    """A fault: read numeric text as a number, even if the column compares it as text."""
+    return find_bounds(limit, replace(ordering, name="numeric"), *arguments)
+
+
 @pytest.mark.parametrize(
-    ("owner", "method"), [(StatementPlan, "add_failure_locks"), (LockPlanner, "_add_trigger_locks")]
+    ("owner", "method", "fault"),
+    [
+        (StatementPlan, "add_failure_locks", lambda *_: None),
+        (LockPlanner, "_add_trigger_locks", lambda *_: None),
+        (ranges, "_find_bounds", find_unconverted_bounds),
+        (spans, "_is_below", lambda first, second: type(first) is type(second) is int and first <= second),
+    ],
+    ids=["failure_locks", "trigger_locks", "range_without_affinity", "range_without_its_ends"],
 )
-def test_commutation_check_detects_missing_locks(owner, method, monkeypatch):
-    monkeypatch.setattr(owner, method, lambda *_: None)
+def test_commutation_check_detects_missing_locks(owner, method, fault, monkeypatch):
+    monkeypatch.setattr(owner, method, fault)
     assert any(find_violations(seed)[1] for seed in range(60))

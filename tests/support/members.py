@@ -7,7 +7,7 @@ from msgspec import msgpack
 from dejima.backends.connect import open_database
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Settings, Share, SharedTable
 from dejima.engine.interface import Commit, Step, TrialRequest
-from dejima.model.changes import READ, WRITE
+from dejima.model import spans
 from dejima.model.transactions import Statement
 
 
@@ -24,8 +24,7 @@ def build_step(*statements, **options):
 
 def have_conflict(first, second):
     """Whether the locks of two trials conflict."""
-    modes = [(mode, second.locks.get(key, 0)) for key, mode in first.locks.items()]
-    return any((left & READ and right & WRITE) or (left & WRITE and right & READ) for left, right in modes)
+    return spans.have_conflict(first.locks, second.locks)
 
 
 def run_without_plans(database, requests):

@@ -104,7 +104,7 @@ class Engine:
 
     def _capture_statements(self, statements: Sequence[Statement], operations: ChunkList) -> Trial:
         backend, steps = self._backend, [Step(statements=statements, is_partial=True)]
-        with self._executor.allow_spans():
+        with self._executor.allow_spilling():
             if isinstance(backend, SupportsSpilling) and not self._names_shared_table(statements):
                 with backend.spill_operations(operations):
                     trial, spilled_count = self.run_trial(steps), backend.get_spilled_count()

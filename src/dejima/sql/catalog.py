@@ -38,3 +38,5 @@ class Catalog(Struct, frozen=True):
     """Each names an object that behaves differently under the peer, and the remedy."""
     former_defaults: dict[str, dict[str, str]] = {}
     """By table and required column, the default that a migration has dropped. Derived putbacks keep it."""
+    ordered_collations: frozenset[str | None] = frozenset()
+    """The values of `Column.collation` under which text is certain to sort by code point."""

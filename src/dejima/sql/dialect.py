@@ -2,13 +2,14 @@
 
 import re
 from abc import abstractmethod
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Container, Mapping, Sequence
 from re import Pattern
 from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from dejima.config.model import ColumnType, SharedTable
 from dejima.sql.definitions import Column, Table, Trigger
 from dejima.sql.domains import Domain
+from dejima.sql.orderings import Ordering
 from dejima.sql.syntax import Syntax
 
 if TYPE_CHECKING:
@@ -149,6 +150,10 @@ class Dialect(Syntax, Protocol):
     @abstractmethod
     def get_domain(self, column: Column) -> Domain | None:
         """Return the domain of `column`, or None if its values cannot be part of a lock key."""
+
+    @abstractmethod
+    def get_ordering(self, column: Column, ordered_collations: Container[str | None]) -> Ordering | None:
+        """Return the ordering of `column`, or None if a range of its values cannot be locked."""
 
     @abstractmethod
     def get_comparison_class(self, column: Column) -> str | None:

@@ -1,12 +1,14 @@
 """sqlglot's grammar, adapted so that a tree has the meaning that the database gives to its text."""
 
-from functools import cache
+from functools import cache, partialmethod
 from typing import Any
 
 from sqlglot import Dialect, Parser, TokenType, exp
 
 from dejima.sql.syntax import Syntax
 
+INTERVAL_TEXT = "interval_text"
+"""The key in the `meta` of an interval literal that has its text, of which sqlglot may drop a part."""
 UNARY_PLUS = "+"
 """The function name that stands for this operator. In SQLite it removes the affinity of its operand."""
 
@@ -22,6 +24,13 @@ def _parse_untyped_cast(parser: Any) -> exp.Expr:
         parser._advance()
     type_name = exp.Var(this=parser._find_sql(first_token, parser._prev))
     return exp.Anonymous(this="CAST", expressions=[exp.Alias(this=operand, alias=type_name)])
+
+
+def _parse_interval(parser: Any, parse_interval: Any, *arguments: Any, **options: Any) -> Any:
+    first_token = parser._curr
+    if isinstance(node := parse_interval(parser, *arguments, **options), exp.Interval):
+        node.meta[INTERVAL_TEXT] = parser._find_sql(first_token, parser._prev)
+    return node
 
 
 def _parse_unary_plus(parser: Any) -> exp.Expr:
@@ -43,6 +52,7 @@ def get_parser_class(syntax: Syntax) -> type[Parser]:
     if not syntax.has_typed_casts:
         function_parsers["CAST"] = _parse_untyped_cast
     members = {
+        "_parse_interval": partialmethod(_parse_interval, base._parse_interval),
         "FUNCTIONS": {},
         "FUNCTION_PARSERS": function_parsers,
         "PLACEHOLDER_PARSERS": {TokenType.PARAMETER: _parse_parameter},

@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from itertools import starmap
 from pathlib import Path
 from textwrap import indent
 
@@ -19,9 +20,10 @@ from dejima.engine.refusals import StepError
 from dejima.engine.shares import SharedView
 from dejima.engine.steps.putbacks import convert_view_writes
 from dejima.errors import DejimaError
-from dejima.model.changes import EXCLUSIVE, READ, WRITE, RowChange
+from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockKey, RowChange
+from dejima.model.spans import HAS_SPANS, is_box, list_box_intervals
 from dejima.model.transactions import Statement
-from dejima.rules.locks.constraints import Access, Constant, Lookup, Parameter
+from dejima.rules.locks.constraints import Access, Constant, Limit, Lookup, Parameter
 from dejima.rules.locks.statements import StatementPlan, format_key_parameter
 from dejima.rules.putbacks.compile import ROW_NAMES
 from dejima.rules.putbacks.triggers import Volatility
@@ -116,12 +118,26 @@ def _describe_locks(plan: StatementPlan) -> Iterator[str]:
 
 def _describe_access(access: Access) -> str:
     if access.prefix is None:
-        return f"{access.table.name}(all rows)"
+        return f"{access.table.name}({', '.join(starmap(_describe_limit, access.limits)) or 'all rows'})"
     conditions = [
         f"{column} = {' or '.join(map(_describe_value, bound.values))}"
         for column, bound in zip(access.prefix.columns, access.bounds, strict=True)
     ]
     return f"{access.table.name}({', '.join(conditions)})"
+
+
+def _describe_limit(column: str, limit: Limit) -> str:
+    operand = _describe_value(limit.operand) if isinstance(limit.operand, Parameter) else limit.operand.sql()
+    return f"{column} {'<' if limit.is_upper else '>'}{'' if limit.is_strict else '='} {operand}"
+
+
+def _describe_box(box: LockKey) -> str:
+    """Return the bounds of its ranks, by their index among the columns in its name."""
+    intervals = (
+        (index, "" if low is None else repr(low), "" if high is None else repr(high))
+        for index, low, high in list_box_intervals(box)
+    )
+    return " ".join([box[1], *starmap("{}:[{}, {}]".format, intervals)])
 
 
 def _describe_value(value: Parameter | Constant | Lookup) -> str:
@@ -183,7 +199,11 @@ def describe_transaction(
                 yield f"  amended in {version.table}({', '.join(map(repr, version.key))}): {', '.join(names)}"
     yield "locks:"
     for (name, *values), mode in trial.locks.items():
-        if values == [None] and name in engine.executor.backend.catalog.tables:
+        if is_box(key := (name, *values)):
+            yield f"  {_MODE_NAMES[mode]} {_describe_box(key)}"
+        elif key == HAS_SPANS:
+            continue
+        elif values == [None] and name in engine.executor.backend.catalog.tables:
             yield f"  intention {name}"
         else:
             yield f"  {_MODE_NAMES[mode]} {name} {' '.join(map(repr, values))}".rstrip()

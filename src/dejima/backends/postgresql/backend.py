@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
-from functools import cache, lru_cache
+from functools import lru_cache
 from typing import Any, cast
 
 from msgspec import json
@@ -42,6 +42,7 @@ from dejima.model.changes import Row
 from dejima.model.transactions import StatementResult, Status
 from dejima.rules.views.inspection import ViewInspector
 from dejima.sql.catalog import Catalog
+from dejima.sql.templates import CACHE_SIZE
 
 _current_state: ContextVar[TrialState | None] = ContextVar("trial_state", default=None)
 _current_spill: ContextVar[Spill | None] = ContextVar("spill", default=None)
@@ -92,7 +93,7 @@ class PostgresqlBackend:
         """It has no `read_tables`, so the server first gets all operations."""
         self._get_set_query = lru_cache(256)(build_set_query)
         self._needs_custom_plan = PlanChooser(schema.catalog).needs_custom_plan
-        self._get_lookup_query = cache(
+        self._get_lookup_query = lru_cache(CACHE_SIZE)(
             lambda sql, count: Query(sql, range(count), needs_custom_plan=self._needs_custom_plan(sql))
         )
 

@@ -4,7 +4,7 @@ import re
 from collections.abc import Collection, Mapping, Sequence
 from types import MappingProxyType
 
-from dejima.backends.postgresql import domains
+from dejima.backends.postgresql import domains, orderings
 from dejima.backends.postgresql.syntax import NUMERIC_TEXT_TYPES, PostgresqlSyntax
 from dejima.config.model import ColumnType, SharedTable
 from dejima.sql.definitions import Column, Table, Trigger, is_integer_column
@@ -98,6 +98,7 @@ class PostgresqlDialect(PostgresqlSyntax, Dialect):
     fails_on_division_by_zero = True
 
     get_domain = staticmethod(domains.get_domain)
+    get_ordering = staticmethod(orderings.get_ordering)
 
     def __reduce__(self) -> str:
         return "POSTGRESQL_DIALECT"

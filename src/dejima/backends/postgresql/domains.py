@@ -17,13 +17,13 @@ def get_domain(column: Column) -> Domain | None:
     return None if column.collation else _DOMAINS.get(type_name)
 
 
-def _encode_text(value: Any) -> str:
+def encode_text(value: Any) -> str:
     if type(value) is str:
         return value.rstrip(" ")
     raise UnboundedReadError
 
 
-def _encode_uuid(value: Any) -> str:
+def encode_uuid(value: Any) -> str:
     if isinstance(value, str | UUID) and _UUID_PATTERN.fullmatch(text := str(value).lower().replace("-", "")):
         return text
     raise UnboundedReadError
@@ -37,9 +37,9 @@ def _encode_date(value: Any) -> str:
 
 _DOMAINS = {
     **dict.fromkeys(("smallint", "int", "integer", "bigint"), Domain("integer", int, encode_integer)),
-    **dict.fromkeys(("text", "varchar", "character varying"), Domain("text", _encode_text, _encode_text)),
-    "character": Domain("character", _encode_text, _encode_text),
-    "enum": Domain("enum", _encode_text, _encode_text),
-    "uuid": Domain("uuid", _encode_uuid, _encode_uuid),
+    **dict.fromkeys(("text", "varchar", "character varying"), Domain("text", encode_text, encode_text)),
+    "character": Domain("character", encode_text, encode_text),
+    "enum": Domain("enum", encode_text, encode_text),
+    "uuid": Domain("uuid", encode_uuid, encode_uuid),
     "date": Domain("date", str, _encode_date),
 }

@@ -12,6 +12,7 @@ from typing import Any
 
 from psycopg.postgres import types
 
+from dejima.backends.postgresql.orderings import UTC_NAMES
 from dejima.config.model import ColumnType
 from dejima.engine.refusals import StepError
 from dejima.model.values import decode_tagged_value
@@ -37,7 +38,6 @@ ARRAY_OIDS = frozenset(info.array_oid for info in types)
 _NUMBER_TYPES = {ColumnType.INTEGER, ColumnType.FLOAT, ColumnType.DECIMAL}
 _WHOLE_SECOND_LENGTH = len("2000-01-01T00:00:00")
 _INSTANT_CACHE_SIZE = 256
-_UTC_NAMES = ("UTC", "GMT", "Etc/UTC", "Etc/GMT")
 _COLUMN_TYPES = {types[name].oid: kind for kind, names in _TYPE_NAMES.items() for name in names}
 
 
@@ -84,7 +84,7 @@ def get_decoder(type_oid: int) -> Decoder:
 def check_shared_type(column: str, shared_type: ColumnType, type_oid: int, time_zone: str) -> None:
     """Raise `StepError` unless a view column of `type_oid` compares and converts as `shared_type` does."""
     own_type = get_column_type(type_oid)
-    if type_oid == TIMESTAMP_OID and shared_type is own_type and time_zone not in _UTC_NAMES:
+    if type_oid == TIMESTAMP_OID and shared_type is own_type and time_zone not in UTC_NAMES:
         message = f"column {column} has no time zone, and TimeZone={time_zone}: add AT TIME ZONE"
         raise StepError("rule_failed", message)
     is_flag = (own_type, shared_type) == (ColumnType.INTEGER, ColumnType.BOOLEAN)

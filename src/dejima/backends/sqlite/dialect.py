@@ -3,7 +3,7 @@
 from collections.abc import Collection, Mapping, Sequence
 from types import MappingProxyType
 
-from dejima.backends.sqlite import domains, parameter_types, trigger_parsing
+from dejima.backends.sqlite import domains, orderings, parameter_types, trigger_parsing
 from dejima.backends.sqlite.affinity import get_affinity
 from dejima.backends.sqlite.decimal_comparisons import rewrite_decimal_comparisons
 from dejima.backends.sqlite.syntax import SqliteSyntax
@@ -73,6 +73,7 @@ class SqliteDialect(SqliteSyntax, Dialect):
     fails_on_division_by_zero = False
 
     get_domain = staticmethod(domains.get_domain)
+    get_ordering = staticmethod(orderings.get_ordering)
     parse_trigger = staticmethod(trigger_parsing.parse_trigger)
     add_parameter_types = staticmethod(parameter_types.add_parameter_types)
 

@@ -86,6 +86,7 @@ def read_catalog(connection: apsw.Connection, tables: Collection[StoredTable], d
         views,
         view_triggers={name: found for name, found in _read_triggers(connection).items() if name in views},
         virtual_tables=list_virtual_tables(connection),
+        ordered_collations=frozenset([None, "BINARY"] if connection.pragma("encoding") == "UTF-8" else []),
     )
 
 

@@ -24,6 +24,7 @@ from dejima.engine.interface import Accepted, Database, Refused, Step, Trial, Tr
 from dejima.engine.jobs import RunLargeStep
 from dejima.engine.waiting import yield_if_due
 from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockSet, RowChange
+from dejima.model.spans import HAS_SPANS, replace_boxes
 from dejima.model.transactions import StatementResult
 
 BUCKET_COUNT = 64
@@ -39,6 +40,7 @@ class ConflictDetector:
 
     def add_locks(self, locks: LockSet) -> bool:
         """Return False if `locks` conflict with the previous set, which is how most conflicts show."""
+        locks = replace_boxes(locks) if HAS_SPANS in locks else locks
         previous, self._previous, hashes = self._previous, locks, self._hashes
         self.key_count += len(locks)
         for key_hash, mode in zip(map(hash, locks), locks.values(), strict=True):

@@ -24,7 +24,7 @@ from dejima.engine.interface import Trial, TrialRequest
 from dejima.model.changes import LockKey, LockSet, Row
 from dejima.model.spans import HAS_SPANS, have_conflict, remove_nested_spans
 from dejima.rules.locks.claims import IS_INCLUDED_PARAMETER, KEYS_PARAMETER, Claim
-from dejima.rules.locks.conditions import get_parameter_key
+from dejima.rules.locks.constraints import get_parameter_key
 from dejima.rules.locks.planner import LockPlanner
 from dejima.rules.locks.statements import StatementPlan, format_key_parameter
 from dejima.rules.views.columns import find_key_columns

@@ -19,6 +19,7 @@ from dejima.model.transactions import Statement, StatementResult, Status
 from dejima.rules.locks.constraints import Lookup
 from dejima.rules.locks.escalation import MAX_LOCK_COUNT
 from dejima.rules.locks.planner import LockPlanner
+from dejima.rules.locks.ranges import OperandHistory
 from dejima.rules.locks.reads import NO_LOOKUPS, RowSource
 from dejima.rules.locks.statements import StatementPlan
 from dejima.sql.errors import StatementError
@@ -28,7 +29,7 @@ from dejima.sql.templates import StatementCache, Template
 _MAX_RULE_COUNT = 4096
 
 _locks: ContextVar[LockSet] = ContextVar("locks")
-_allows_spans = ContextVar("allows_spans", default=False)
+_may_spill = ContextVar("may_spill", default=False)
 """Set in the trial of a large transaction, whose operations may be spilled to chunks as they arrive."""
 
 
@@ -60,6 +61,11 @@ def needs_rows_for_locks(statement: CompiledStatement) -> bool:
     )
 
 
+def _record_query(queries: list[str], sql: str, arguments: tuple[Any, ...]) -> list[Row]:
+    queries.append(sql)
+    return []
+
+
 def _plan_failure(plan: StatementPlan) -> None:
     run_analysis(lambda _: plan.get_failure_plan(), plan.sql)
 
@@ -72,7 +78,7 @@ class SqlExecutor:
         self.locks = {}
         self.statement_cache = StatementCache(backend.catalog, shared_tables, exempt_tables)
         image_columns = {name: layout.columns for name, layout in backend.layouts.items()}
-        rows = RowSource(backend.fetch_rows, list_operations=lambda: backend.operations)
+        rows = self._rows = RowSource(backend.fetch_rows, list_operations=lambda: backend.operations)
         self.planner = LockPlanner(backend.catalog, rows, image_columns)
         self.add_operation_locks = self.planner.add_operation_locks
         self.add_intention_locks = self.planner.escalator.add_intention_locks
@@ -226,11 +232,12 @@ class SqlExecutor:
         prepared, lock_plan, claim_runner = template.plan
         try:
             outcome = None
-            if claim_runner and not _allows_spans.get():  # A claim cannot read or undo spilled operations.
+            if claim_runner and not _may_spill.get():  # A claim cannot read or undo spilled operations.
                 outcome = self._run_claim(claim_runner, parameters, accepts_fewer=lock_plan.is_query)
-            if outcome is None:
-                reads = lock_plan.read_plan
-                (reads.add_range_locks if _allows_spans.get() else reads.add_locks)(parameters, locks)
+            if outcome is None and lock_plan.read_plan.range_accesses:
+                outcome = self._execute_range_statement(template, parameters)
+            elif outcome is None:
+                lock_plan.add_read_locks(parameters, locks)
                 outcome = backend.execute_client_statement(prepared, parameters, template.target)
         except StepError:
             _plan_failure(lock_plan)
@@ -238,6 +245,23 @@ class SqlExecutor:
             raise
         result, view_writes = outcome
         return result, template.target or "", view_writes
+
+    def _execute_range_statement(self, template: Template, parameters: Any) -> Any:
+        """A limit may read the clock, which advances in SQLite, and when a server's transaction restarts."""
+        prepared, lock_plan, _ = template.plan
+        history = OperandHistory(self._evaluate_operand)
+        source = self._rows._replace(run_query=history)
+        lock_plan.add_read_locks(parameters, self.locks, source)
+        outcome = self.backend.execute_client_statement(prepared, parameters, template.target)
+        if history.rows:
+            lock_plan.add_read_locks(parameters, self.locks, source)
+        return outcome
+
+    def _evaluate_operand(self, sql: str, arguments: tuple[Any, ...]) -> list[Row]:
+        try:
+            return self.backend.fetch_rows(sql, arguments)
+        except StepError:  # The statement itself reports the error to its client.
+            return []
 
     def estimate_locks(self, statements: Sequence[Statement], targets: Container[str | None]) -> LockSet:
         """Implement `Database.estimate_locks` for the writes of `targets`."""
@@ -251,7 +275,11 @@ class SqlExecutor:
         """Implement `Database.estimate_read_locks`."""
         locks: LockSet = {}
         for _, lock_plan, parameters in self._find_plans(statements):
-            lock_plan.read_plan.add_range_locks(parameters, locks, NO_LOOKUPS)
+            unknown_limits: list[str] = []
+            source = NO_LOOKUPS._replace(run_query=partial(_record_query, unknown_limits))
+            estimate: LockSet = {}
+            lock_plan.add_read_locks(parameters, estimate, source)
+            merge_locks(locks, {} if unknown_limits else estimate)
         return locks
 
     def _find_plans(self, statements: Sequence[Statement]) -> list[tuple[str | None, StatementPlan, Any]]:
@@ -268,13 +296,13 @@ class SqlExecutor:
         return [(each.target, each.plan.lock_plan, parameters) for each, parameters in prepared if each.plan]
 
     @contextmanager
-    def allow_spans(self) -> Iterator[None]:
-        """Let the enclosed trial of client SQL lock spans (see `dejima.model.spans`) instead of tables."""
-        token = _allows_spans.set(True)
+    def allow_spilling(self) -> Iterator[None]:
+        """Let the enclosed trial of client SQL move its operations to chunks while it runs."""
+        token = _may_spill.set(True)
         try:
             yield
         finally:
-            _allows_spans.reset(token)
+            _may_spill.reset(token)
 
     def lock_chunks(self, statements: Sequence[Statement], chunks: Sequence[bytes], locks: LockSet) -> None:
         """Lock the operations that a finished trial of `statements` moved to `chunks` while it ran."""

@@ -136,7 +136,8 @@ class StepPlanner:
                 template, parameters = self._executor.compile_client_statement(statement)
             except StepError:  # An earlier statement may fail first.
                 return
-            if template.is_target_shared or needs_rows_for_locks(template.plan):
+            has_range = bool(template.plan.lock_plan.read_plan.range_accesses)  # A limit may need a query.
+            if template.is_target_shared or has_range or needs_rows_for_locks(template.plan):
                 return
             calls.append((template.plan.prepared, parameters))
         self._announce_calls(calls, None)

@@ -15,6 +15,8 @@ from dejima.frontends.postgresql_relay.channel import Channel
 from dejima.frontends.postgresql_relay.values import OPAQUE_VALUE, ValueDecoder
 from dejima.model.changes import WRITE, LockSet, merge_locks
 from dejima.model.transactions import Outcome, Refusal
+from dejima.protocol.sequencer.locks import select_missing
+from dejima.rules.locks.reads import RowSource
 from dejima.runtime.service import IMMEDIATE_GRANT, SessionService
 from dejima.sql import wire
 
@@ -48,6 +50,7 @@ class TransactionLocks:
         channel: Channel,
         database: SessionDatabase,
         on_abort: Callable[[SqlError], None],
+        has_one_time_zone: Callable[[], bool],
     ) -> None:
         self.session_id: int | None = None
         self.snapshot_position: int | None = None
@@ -71,6 +74,7 @@ class TransactionLocks:
         self._database = database
         self._planner = database.planner
         self._on_abort = on_abort
+        self._has_one_time_zone = has_one_time_zone
 
     def get_position(self) -> int:
         """Return the applied position. Call this before anything that may take a snapshot."""
@@ -161,8 +165,8 @@ class TransactionLocks:
 
     def _select_missing(self, locks: LockSet) -> LockSet:
         self._planner.add_intention_locks(locks)
-        held = self.held
-        return {key: missing for key, mode in locks.items() if (missing := mode & ~held.get(key, 0))}
+        missing = select_missing(locks, self.held)
+        return missing if any(missing.values()) else {}
 
     def _send_request(
         self, locks: LockSet, read_position: int | None, timeout_seconds: float, *, has_locked_rows: bool
@@ -254,11 +258,12 @@ class TransactionLocks:
     async def compute_locks(self, query: PlannedQuery, parameters: Parameters) -> tuple[LockSet, int | None]:
         """Return the locks of `query`, and the position before the lookups that they depend on, if any."""
         results: dict[_Lookup, list[list[Any]]] = {}
-        position = None
+        run_lookup, position = partial(_get_lookup_result, results), None
+        source = RowSource(run_lookup, run_query=run_lookup if self._has_one_time_zone() else lambda *_: ())
         while True:
             locks: LockSet = {}
             try:
-                query.plan.add_locks(parameters, locks, partial(_get_lookup_result, results))
+                query.plan.add_locks(parameters, locks, source)
                 return locks, position
             except _MissingLookupError as error:
                 position = self.get_position() if position is None else position

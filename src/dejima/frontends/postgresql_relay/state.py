@@ -76,6 +76,7 @@ class SessionState:
         """Those that the last COMMIT could not get."""
         self.is_customized = False
         """It may have temporary objects, or settings that a function has set."""
+        self._has_set_time_zone = False
         self._has_uncommitted_modes = False
         self._service = service
         self._channel = channel
@@ -125,6 +126,10 @@ class SessionState:
             self.key.assign_value("")
         self._backend.defer_setting(LAST_TRANSACTION_ID, self.last_transaction_id)
 
+    def has_one_time_zone(self) -> bool:
+        """If not, a prepared statement may have read its literals in another zone than the current one."""
+        return not (self._has_set_time_zone or self.is_customized)
+
     def forget_modes(self) -> None:
         self.modes_by_options.clear()
         self._has_uncommitted_modes = True
@@ -165,6 +170,9 @@ class SessionState:
             if not is_neutral_setting(name, value) and assignment.value != "default":
                 check_limit("setting_count", len(self.setting_names), limits.MAX_STATEMENT_COUNT)
                 self.setting_names.add(name[:_MAX_SETTING_NAME_LENGTH])
+            if name in ("time", "timezone"):  # The first is of SET TIME ZONE.
+                current = self._backend.parameters.get(b"TimeZone", b"").decode(errors="replace")
+                self._has_set_time_zone |= (value or "").lower().removeprefix("zone") != current.lower()
             if name.startswith(_MODE_SETTINGS):
                 self.forget_modes()
             is_local = assignment.is_local or is_true_parameter(execution.command, assignment.scope)

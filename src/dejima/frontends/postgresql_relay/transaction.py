@@ -64,7 +64,7 @@ class Transaction:
         self, service: SessionService, channel: Channel, state: SessionState, statements: PreparedStatements
     ) -> None:
         self._planner = state.database.planner
-        self.locks = TransactionLocks(service, channel, state.database, self.abort)
+        self.locks = TransactionLocks(service, channel, state.database, self.abort, state.has_one_time_zone)
         self.locks.inherited, state.commit_locks = state.commit_locks, {}
         self.lifecycle = Lifecycle()
         self._had_empty_key = state.key.is_known_empty()

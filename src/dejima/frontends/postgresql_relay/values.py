@@ -1,13 +1,17 @@
-"""Decodes the parameters and result columns that can be part of a lock key."""
+"""Decodes the parameters and result columns that can be part of a lock key or the limit of a range."""
 
 import struct
-from collections.abc import Sequence
-from datetime import date, timedelta
+from collections.abc import Callable, Sequence
+from datetime import date, datetime, timedelta
+from functools import partial
 from typing import Any
 from uuid import UUID
 
+from psycopg import DataError
 from psycopg.postgres import types
+from psycopg.types.numeric import NumericBinaryLoader
 
+from dejima.backends.postgresql.orderings import TypedValue
 from dejima.sql import wire
 
 OPAQUE_VALUE = object()
@@ -24,6 +28,25 @@ _LITERAL_OIDS = _INTEGER_OIDS | _TEXT_OIDS | _UNKNOWN_OIDS | {_UUID_OID, _DATE_O
 _ARRAY_OIDS = {types[oid].array_oid for oid in _LITERAL_OIDS - _UNKNOWN_OIDS}
 _ARRAY_HEADER = struct.Struct("!iiIii")
 _EPOCH = date(2000, 1, 1)
+_TIME_EPOCH = datetime(2000, 1, 1)
+
+
+def _format_time(data: bytes, suffix: str = "") -> str:
+    return (_TIME_EPOCH + timedelta(microseconds=int.from_bytes(data, signed=True))).isoformat() + suffix
+
+
+_LIMIT_FORMATTERS: dict[int, Callable[[bytes], str]] = {
+    types["timestamp"].oid: _format_time,
+    types["timestamptz"].oid: partial(_format_time, suffix="Z"),
+    types["interval"].oid: lambda data: "{2:+} months {1:+} days {0:+} us".format(
+        *struct.unpack("!qii", data)
+    ),
+    types["float8"].oid: lambda data: repr(struct.unpack("!d", data)[0]),
+    types["float4"].oid: lambda data: repr(struct.unpack("!f", data)[0]),
+    types["numeric"].oid: lambda data: str(NumericBinaryLoader(0).load(data)),
+}
+"""For the binary forms of the types that only the limit of a range can have."""
+_TYPED_TEXT_OIDS = _LIMIT_FORMATTERS.keys() - {types["float4"].oid, types["numeric"].oid}
 
 ENCODABLE_OIDS = _INTEGER_OIDS | _TEXT_OIDS
 
@@ -71,6 +94,11 @@ class ValueDecoder:
         if is_binary and type_oid in _INTEGER_OIDS:
             return int.from_bytes(data, signed=True)
         try:
+            if type_oid in _LIMIT_FORMATTERS and (is_binary or type_oid in _TYPED_TEXT_OIDS):
+                text = _LIMIT_FORMATTERS[type_oid](data) if is_binary else data.decode(self._codec)
+                return TypedValue(types[type_oid].name, text)
+            if type_oid == _DATE_OID and not is_binary and len(data) != len("2000-01-01"):
+                return OPAQUE_VALUE  # The server drops its time of day.
             if type_oid in (_TEXT_OIDS if is_binary else _LITERAL_OIDS) or type_oid in self._enum_oids:
                 return data.decode(self._codec)
             if type_oid in _ARRAY_OIDS:
@@ -79,7 +107,7 @@ class ValueDecoder:
                 return str(UUID(bytes=data))
             if type_oid == _DATE_OID:
                 return str(_EPOCH + timedelta(int.from_bytes(data, signed=True)))
-        except (ValueError, OverflowError, struct.error):
+        except (ValueError, DataError, OverflowError, struct.error):
             pass
         return OPAQUE_VALUE
 

@@ -75,6 +75,8 @@ def _describe_problem(access: Access) -> str | None:
         fix = _CLAIM_FIX
     elif is_range and select is not None and select.args.get("limit"):
         fix = "add FOR UPDATE SKIP LOCKED if any matching row will do"
+    elif access.prefix is None and access.limits:
+        return None
     elif access.prefix is None:
         fix = _INDEX_FIX if access.source else _FUNCTION_FIX
     elif all(

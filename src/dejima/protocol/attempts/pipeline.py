@@ -15,6 +15,8 @@ Predecessors = tuple[ParticipantState, ...]
 
 MAX_PREDECESSOR_COUNT = 32
 """Each trial replays all of them, and the abort of one aborts all after it."""
+MAX_OPERATIONS_PER_STEP = 64
+"""Waiting for a larger predecessor takes less time than replaying it, which also delays its apply."""
 
 
 def concatenate_operations(predecessors: Predecessors) -> Operations:
@@ -58,6 +60,7 @@ def _may_follow(participation: ParticipantState, other: ParticipantState) -> boo
         and (other.is_decided or other.rank < participation.rank or participation.header.may_follow_younger)
         and bool(other.cascade.checksums)  # A local commit is not final before it is durable.
         and not (execution.chunks or execution.configuration)
+        and len(execution.operations) <= MAX_OPERATIONS_PER_STEP * len(execution.results)
         and other.connection_id is None
         and participation.connection_id is None
         and not _is_ticket_of(participation.header.batch, other.header)

@@ -1,16 +1,19 @@
 """The validation rule of asynchronous reads (model/validation.pml)."""
 
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from itertools import islice
+from operator import itemgetter
 
-from dejima.model.changes import READ, WRITE, LockKey, LockSet
+from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
 from dejima.model.spans import HAS_SPANS, SPAN, ComparedLocks
 from dejima.protocol.sequencer.locks import select_missing
 
 _MAX_KEY_COUNT = 50_000
 _MAX_IDLE_KEY_COUNT = 2_000
 """Without a reader. The snapshot of the first session begins before that session counts as one."""
+
+_get_name = itemgetter(0)
 
 
 class _ConflictIndex:
@@ -85,7 +88,7 @@ class CommitHistory:
         """While it is 0, fewer lock sets are kept."""
         self._start_position = position
         self._evicted_positions: dict[tuple[str, int], int] = {}
-        """By key name and by READ or WRITE, the position of the last evicted commit with such a lock."""
+        """By key name and mode, the position of the last evicted commit with such a lock."""
         self._lock_sets: deque[ComparedLocks] = deque()
         self._key_count = 0
         self._index = _ConflictIndex(position)
@@ -110,7 +113,7 @@ class CommitHistory:
             evicted = self._lock_sets.pop().locks
             self._key_count -= len(evicted) + 1
             position = self.position - len(self._lock_sets)
-            self._evicted_positions.update(dict.fromkeys(_iterate_name_modes(evicted), position))
+            self._evicted_positions.update(dict.fromkeys(_list_name_modes(evicted), position))
 
     def is_stale(
         self, locks: LockSet, snapshot_position: int, protected: LockSet, ignored: Iterable[LockSet] = ()
@@ -131,8 +134,10 @@ class CommitHistory:
         if not self._index.may_conflict(locks, snapshot_position, self.position):
             return False
         if commit_count > len(self._lock_sets) and any(
-            self._evicted_positions.get((name, WRITE if mode == READ else READ), 0) > snapshot_position
-            for name, mode in _iterate_name_modes(locks)
+            self._evicted_positions.get((name, other_mode), 0) > snapshot_position
+            for name, mode in set(_list_name_modes(locks))
+            for other_mode in (READ, WRITE, EXCLUSIVE)
+            if mode and mode | other_mode == EXCLUSIVE
         ):
             return True
         compared, ignored_ids = ComparedLocks(locks), set(map(id, ignored))
@@ -140,7 +145,8 @@ class CommitHistory:
         return any(id(other.locks) not in ignored_ids and compared.has_conflict(other) for other in others)
 
 
-def _iterate_name_modes(locks: LockSet) -> Iterator[tuple[str, int]]:
-    """Yield the name of each key, or of the keys that a span covers, with READ and WRITE separately."""
-    for name, mode in {(key[1] if key[0] == SPAN else key[0], mode) for key, mode in locks.items() if mode}:
-        yield from ((name, bit) for bit in (READ, WRITE) if mode & bit)
+def _list_name_modes(locks: LockSet) -> Iterable[tuple[str, int]]:
+    """Return the name of each key, or of the keys that a span covers, with its mode."""
+    if HAS_SPANS not in locks:
+        return zip(map(_get_name, locks), locks.values(), strict=True)
+    return [(key[1] if key[0] == SPAN else key[0], mode) for key, mode in locks.items() if mode]

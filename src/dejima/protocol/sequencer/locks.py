@@ -70,11 +70,14 @@ class _LockIndex:
     def remove(self, owner: LockOwner, locks: LockSet) -> None:
         if self._spans.names:
             self._spans.remove_owner(owner)
-        for owners_by_key, bit in ((self._readers, READ), (self._writers, WRITE)):
-            for key, mode in locks.items():
-                if mode & bit and len(owners := owners_by_key.pop(key)) > 1:
-                    owners.remove(owner)
-                    owners_by_key[key] = owners
+        readers, writers = self._readers, self._writers
+        for key, mode in locks.items():
+            if mode & READ and len(owners := readers.pop(key)) > 1:
+                owners.remove(owner)
+                readers[key] = owners
+            if mode & WRITE and len(owners := writers.pop(key)) > 1:
+                owners.remove(owner)
+                writers[key] = owners
 
     def list_owners(self) -> list[LockOwner]:
         owner_lists = (*self._readers.values(), *self._writers.values())
@@ -84,12 +87,12 @@ class _LockIndex:
         """The result may repeat an owner, and may include `requester`."""
         readers, writers = self._readers, self._writers
         conflicts: list[LockOwner] = []
-        if readers or writers:
-            for key, mode in locks.items():
-                if mode & READ and key in writers:
-                    conflicts += writers[key]
-                if mode & WRITE and key in readers:
-                    conflicts += readers[key]
+        for key in filter(writers.__contains__, locks) if writers else ():
+            if locks[key] & READ:
+                conflicts += writers[key]
+        for key in filter(readers.__contains__, locks) if readers else ():
+            if locks[key] & WRITE:
+                conflicts += readers[key]
         if HAS_SPANS in locks:
             self._add_span_names(locks)
         if self._spans.names:

@@ -1,12 +1,19 @@
 """Finds the lock owners that conflict through spans (see `dejima.model.spans`)."""
 
 from collections.abc import Hashable, Iterable
+from itertools import compress
+from operator import itemgetter
 from typing import Generic, TypeVar
 
 from dejima.model.changes import EXCLUSIVE, LockKey, LockSet
-from dejima.model.spans import Interval, SpanIndex, split_spans
+from dejima.model.spans import SPAN, Interval, SpanIndex, split_spans
 
 Owner = TypeVar("Owner", bound=Hashable)
+
+_SWEEP_INTERVAL = 1024
+"""After this many removed owners, the keys of a name without a span are no longer indexed."""
+
+_get_name = itemgetter(0)
 
 
 class _IntervalIndex(Generic[Owner]):
@@ -42,11 +49,12 @@ class SpanLocks(Generic[Owner]):
 
     def __init__(self) -> None:
         self.names: set[str] = set()
-        """`SPAN` and those of all spans so far. Whoever adds a name must add its existing keys."""
+        """`SPAN` and those of all recent spans. Whoever adds a name must add its existing keys."""
         self._points = _IntervalIndex[Owner]()
         self._ranges = _IntervalIndex[Owner]()
         self._locks: dict[Owner, list[tuple[LockKey, int]]] = {}
         self._coded_spans: dict[Owner, SpanIndex] = {}
+        self._removal_count = 0
 
     def add_locks(self, owner: Owner, locks: LockSet) -> None:
         if spanned := self._select_spanned(locks):
@@ -62,10 +70,19 @@ class SpanLocks(Generic[Owner]):
             self._points.remove_owner(owner)
             self._ranges.remove_owner(owner)
             self._coded_spans.pop(owner, None)
+        self._removal_count += 1
+        if not self._removal_count % _SWEEP_INTERVAL:
+            self._forget_unused_names()
+
+    def _forget_unused_names(self) -> None:
+        spans = (key for locks in self._locks.values() for key, _ in locks if key[0] == SPAN)
+        self.names = {name for span in spans for name in span[:2]}
+        if not self.names:  # No further owner is removed until there is a name.
+            self._points, self._locks = _IntervalIndex[Owner](), {}
 
     def find_conflicts(self, locks: LockSet, requester: Owner | None) -> Iterable[Owner]:
         """The result may repeat an owner, and may include `requester`."""
-        if not (spanned := self._select_spanned(locks)):
+        if not (self._locks and (spanned := self._select_spanned(locks))):
             return ()
         points, ranges, has_codes = split_spans(spanned)
         conflicts = self._ranges.find_conflicts(points + ranges) + self._points.find_conflicts(ranges)
@@ -80,5 +97,4 @@ class SpanLocks(Generic[Owner]):
         return conflicts
 
     def _select_spanned(self, locks: LockSet) -> LockSet:
-        names = self.names
-        return {key: mode for key, mode in locks.items() if key[0] in names}
+        return dict(compress(locks.items(), map(self.names.__contains__, map(_get_name, locks))))

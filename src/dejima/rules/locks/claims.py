@@ -10,7 +10,7 @@ from itertools import count
 from typing import Any
 
 from dejima.model.changes import LockKey
-from dejima.rules.locks.conditions import get_parameter_key
+from dejima.rules.locks.constraints import get_parameter_key
 from dejima.rules.locks.schema import Prefix, Schema, TableSchema
 from dejima.sql.dialect import Dialect
 from dejima.sql.locking import list_locking_clauses, remove_locking_clauses

@@ -3,7 +3,18 @@
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from dejima.rules.locks.constraints import NULL, Bound, Constant, ConstraintGraph, Parameter, Term, Variable
+from dejima.rules.locks.constraints import (
+    NULL,
+    UNKNOWN_DOMAIN,
+    Bound,
+    Constant,
+    ConstraintGraph,
+    Limit,
+    Parameter,
+    Term,
+    Variable,
+    get_parameter_key,
+)
 from dejima.rules.locks.scopes import Relation, Scope, get_referenced_term
 from dejima.sql.definitions import Column
 from dejima.sql.dialect import Dialect
@@ -19,18 +30,13 @@ class _Membership(NamedTuple):
     matches_null: bool = False
 
 
-def get_parameter_key(placeholder: exp.Expr) -> str | int:
-    """Return the name of a `:name` parameter, or the index of a positional one."""
-    return int(placeholder.name[1:]) - 1 if placeholder.name[0] == "?" else placeholder.name
-
-
 def _cast_term(term: Term, data_type: exp.DataType, dialect: Dialect) -> Term:
     domain = dialect.get_domain(Column("", data_type.sql(dialect.grammar_name)))
     return term._replace(domains=term.domains | {domain.name}) if isinstance(term, Bound) and domain else None
 
 
-def _find_inequalities(condition: exp.Expr) -> Iterator[tuple[exp.Expr, exp.Expr]]:
-    """Yield pairs of operands of which the first is at most the second wherever `condition` is true."""
+def _find_inequalities(condition: exp.Expr) -> Iterator[tuple[exp.Expr, exp.Expr, type[exp.Expr]]]:
+    """Yield two operands of which the first is at most the second wherever `condition` is true, and why."""
     match condition:
         case exp.Paren():
             yield from _find_inequalities(condition.this)
@@ -38,11 +44,15 @@ def _find_inequalities(condition: exp.Expr) -> Iterator[tuple[exp.Expr, exp.Expr
             for operand in condition.flatten(unnest=False):
                 yield from _find_inequalities(operand)
         case exp.LT() | exp.LTE():
-            yield condition.this, condition.expression
+            yield condition.this, condition.expression, type(condition)
         case exp.GT() | exp.GTE():
-            yield condition.expression, condition.this
+            yield condition.expression, condition.this, type(condition)
+        case exp.EQ():
+            yield condition.this, condition.expression, exp.EQ
+            yield condition.expression, condition.this, exp.EQ
         case exp.Between() if not condition.args.get("symmetric"):
-            yield from ((condition.args["low"], condition.this), (condition.this, condition.args["high"]))
+            yield condition.args["low"], condition.this, exp.Between
+            yield condition.this, condition.args["high"], exp.Between
 
 
 class ConditionAnalyzer:
@@ -103,12 +113,24 @@ class ConditionAnalyzer:
         for membership in self._find_memberships(condition, scope):
             if id(membership.variable) in variables:
                 self._graph.add_constraint(*membership)
-        for pair in _find_inequalities(condition):
-            match [self.resolve_term(operand, scope) for operand in pair]:
-                case [Variable() as variable, Bound() as limit] if id(variable) in variables:
-                    variable.maximum = limit
-                case [Bound() as limit, Variable() as variable] if id(variable) in variables:
-                    variable.minimum = limit
+        for lower, upper, operator in _find_inequalities(condition):
+            for column, operand, is_upper in ((lower, upper, True), (upper, lower, False)):
+                variable = self.resolve_term(column, scope) if column.unnest().key == "column" else None
+                if isinstance(variable, Variable) and variable.ordering and id(variable) in variables:
+                    is_keyed = operator is exp.EQ and UNKNOWN_DOMAIN not in variable.domains
+                    if not is_keyed and (value := self._resolve_operand(operand, variable, scope)):
+                        variable.limits += (Limit(value, is_upper, operator in (exp.LT, exp.GT)),)
+
+    def _resolve_operand(
+        self, node: exp.Expr, variable: Variable, scope: Scope
+    ) -> exp.Expr | Parameter | None:
+        """Return a `Limit.operand`. A trigger's row brings the collation and the type of its own column."""
+        if not node.find(exp.Column, exp.Query):
+            return node
+        match self.resolve_term(node, scope) if node.unnest().key == "column" else None:
+            case Bound(values=(Parameter() as parameter,), domains=domains) if domains == variable.domains:
+                return parameter
+        return None
 
     def constrain_join(self, items: list[FromItem], index: int, scope: Scope) -> None:
         """Record the condition of the join whose right operand is `items[index]`."""

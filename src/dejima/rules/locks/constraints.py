@@ -8,12 +8,15 @@ from __future__ import annotations
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 from dejima.model.changes import READ
 from dejima.rules.locks.schema import Prefix, TableSchema
 from dejima.sql.dialect import Dialect
 from dejima.sql.errors import StatementError
+from dejima.sql.orderings import Ordering
+from dejima.sql.tree import exp
 
 MAX_RELATION_COUNT = 2000
 UNKNOWN_DOMAIN = "unknown"
@@ -51,11 +54,13 @@ class Bound(NamedTuple):
         return types == {Constant}, Lookup in types, len(self.values)
 
 
-class KeyRange(NamedTuple):
-    prefix: Prefix
-    """It has one integer column."""
-    minimum: Bound | None
-    maximum: Bound | None
+class Limit(NamedTuple):
+    """Rows in which a column is beyond `operand`, or NULL, cannot affect the statement."""
+
+    operand: exp.Expr | Parameter
+    """An expression without columns, or a value of a trigger's row."""
+    is_upper: bool
+    is_strict: bool
 
 
 NULL = Bound((Constant(None),))
@@ -67,9 +72,8 @@ class Variable:
 
     domains: frozenset[str]
     bound: Bound | None = None
-    minimum: Bound | None = None
-    maximum: Bound | None = None
-    """Single values. Rows whose column is outside them cannot affect the statement."""
+    ordering: Ordering | None = None
+    limits: tuple[Limit, ...] = ()
 
 
 Term = Variable | Bound | None
@@ -88,18 +92,30 @@ class Access:
     has_locking_clause: bool = False
     prefix: Prefix | None = None
     bounds: list[Bound] = field(default_factory=list)
-    key_range: KeyRange | None = None
-    """Without a `prefix`, a large transaction may lock this instead of the table."""
+    limits: Sequence[tuple[str, Limit]] = ()
+    """With their indexed columns. A box of them can replace the lock of the table or of the prefix."""
 
     def needs_lookup(self) -> bool:
         return any(isinstance(value, Lookup) for bound in self.bounds for value in bound.values)
 
 
+def get_parameter_key(placeholder: exp.Expr) -> str | int:
+    """Return the name of a `:name` parameter, or the index of a positional one."""
+    return int(placeholder.name[1:]) - 1 if placeholder.name[0] == "?" else placeholder.name
+
+
 def create_row_variables(table: TableSchema) -> dict[str, Variable]:
     return {
-        name: Variable(frozenset([table.domains[name].name if name in table.domains else UNKNOWN_DOMAIN]))
+        name: Variable(
+            frozenset([table.domains[name].name if name in table.domains else UNKNOWN_DOMAIN]),
+            ordering=table.orderings.get(name),
+        )
         for name in table.columns
     }
+
+
+def _get_ordering_name(term: Term) -> str | None:
+    return term.ordering.name if isinstance(term, Variable) and term.ordering else None
 
 
 class ConstraintGraph:
@@ -132,6 +148,8 @@ class ConstraintGraph:
         """Return a variable whose value is always NULL or that of one of `terms`."""
         domains = (term.domains if term else [UNKNOWN_DOMAIN] for term in terms)
         variable = Variable(frozenset[str]().union(*domains))
+        if len(set(map(_get_ordering_name, terms))) == 1 and isinstance(terms[0], Variable):
+            variable.ordering = terms[0].ordering
         self.add_constraint(variable, terms)
         return variable
 
@@ -152,7 +170,7 @@ class ConstraintGraph:
             pending = [access for access, rank in zip(pending, ranks, strict=True) if rank != best_rank]
         remaining = dict.fromkeys(self.accesses)
         for access in self.accesses:
-            access.key_range = None if access.prefix else self._find_key_range(access)
+            access.limits = self._list_limits(access)
             if (access.prefix is None or access.needs_lookup()) and not access.has_locking_clause:
                 sources = self._find_row_sources(access)
                 if any(source in remaining and not source.needs_lookup() for source in sources):
@@ -165,31 +183,32 @@ class ConstraintGraph:
         others = [other for other in self.accesses if other.table is table and other is not access]
         sources = []
         for name in table.list_identifying_columns() if others else ():
-            variables = self._list_equal_variables(access.variables[name])
+            variables = self._list_equal_variables(access.variables[name], attrgetter("domains"))
             sources += [other for other in others if other.variables[name] in variables]
         return sources
 
-    def _list_equal_variables(self, start: Variable) -> list[Variable]:
-        """Return variables of the same domain whose values include all those of `start` that matter."""
+    def _list_equal_variables(
+        self, start: Variable, get_type: Callable[[Variable], object]
+    ) -> list[Variable]:
+        """Return variables of the same type whose values include all those of `start` that matter."""
         variables = [start]
         for variable in variables:
             for term in self._equal_variables.get(variable, ()):
-                if term.domains == start.domains and term not in variables:
+                if get_type(term) == get_type(start) and term not in variables:
                     variables.append(term)
         return variables
 
-    def _find_key_range(self, access: Access) -> KeyRange | None:
-        table = access.table
-        for prefix in table.prefixes:
-            name, *other_names = prefix.columns
-            if other_names or not table.domains[name].name.startswith("integer"):
-                continue
-            # Text sorts above all numbers, and the lock key of a text can be an integer.
-            may_hold_text = not self._dialect.enforces_column_types and name != table.rowid_column
-            for variable in self._list_equal_variables(access.variables[name]):
-                if variable.maximum or (variable.minimum and not may_hold_text):
-                    return KeyRange(prefix, variable.minimum, variable.maximum)
-        return None
+    def _list_limits(self, access: Access) -> list[tuple[str, Limit]]:
+        """A locking clause with a box conflicts with those that name keys only as one on the table does."""
+        prefix = access.prefix
+        if (prefix and prefix.is_unique) or (access.has_locking_clause and (prefix or access.mode == READ)):
+            return []
+        return [
+            (name, limit)
+            for name in access.table.rank_indexes
+            for variable in self._list_equal_variables(access.variables[name], _get_ordering_name)
+            for limit in variable.limits
+        ]
 
     def _propagate_bounds(self) -> None:
         has_changed = True

@@ -1,4 +1,4 @@
-"""Bounds the size of a lock set by replacing the keys of a table with a lock of the whole table.
+"""Bounds the size of a lock set by replacing keys with spans, or with a lock of their whole table.
 
 Every writer of a row also locks `(table,)`, but a reader of a row does not. Such a reader takes the table's
 intention key instead, which only a writer of the whole table conflicts with.
@@ -44,15 +44,11 @@ class LockEscalator:
             locks[range_key] &= WRITE
 
     def escalate_locks(self, locks: LockSet) -> None:
-        """Lock the tables with the most keys, until at most half of `MAX_LOCK_COUNT` keys remain.
-
-        A set that may have spans is packed instead.
-        """
-        if HAS_SPANS in locks:
-            self.add_intention_locks(locks)
-            packed = pack_locks(locks)
-            locks.clear()
-            locks.update(packed)
+        """Pack `locks` into spans, and lock whole tables if over half of `MAX_LOCK_COUNT` keys remain."""
+        self.add_intention_locks(locks)
+        packed = pack_locks(locks)
+        locks.clear()
+        locks.update(packed)
         escalated_tables, remaining_count = set(), len(locks)
         for table, key_count in Counter(self._tables[key[0]] for key in locks).most_common():
             if remaining_count > MAX_LOCK_COUNT // 2:

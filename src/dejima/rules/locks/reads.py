@@ -12,16 +12,20 @@ from typing import Any, NamedTuple, NoReturn
 import msgspec
 
 from dejima.model.changes import READ, WRITE, LockKey, LockSet
-from dejima.model.spans import HAS_SPANS, create_range_span
+from dejima.model.spans import HAS_SPANS, create_box
 from dejima.rules.locks.constraints import Access, Bound, Constant, Lookup, Parameter
+from dejima.rules.locks.ranges import list_intervals
 from dejima.sql.dialect import Dialect
 from dejima.sql.domains import UnboundedReadError
+from dejima.sql.orderings import RunQuery
 from dejima.sql.text import quote_name
 
 MAX_LOOKUP_COUNT = 64
 """A lookup with more keys or rows than this is abandoned for a table lock."""
 MAX_KEY_COUNT = 1024
-"""An access with more keys than this locks the table."""
+"""An access whose lists of values have more combinations than this, and than the longest, locks the table."""
+MAX_BOX_COUNT = 16
+"""An access with more keys than this locks them whole, whatever its ranges."""
 
 RunLookup = Callable[[str, tuple[Any, ...]], Iterable[Sequence[Any]]]
 """Runs a query in the trial's transaction. Placeholders are `?N` for SQLite and `$N` for PostgreSQL."""
@@ -38,6 +42,12 @@ class RowSource(NamedTuple):
     """By table, the rows that have been updated or deleted since the reads took place."""
     list_operations: Callable[[], Sequence[tuple[str, Any, Any]]] = tuple
     """Returns the latest row operations of the trial. A row that one has written needs no query."""
+    run_query: RunQuery | None = None
+    """Evaluates the computed limits of ranges. Only a client's statement has it."""
+
+    def may_narrow(self, access: Access) -> bool:
+        """A rule keeps the keys of a prefix, because the chunks of a large step are compared by key."""
+        return access.prefix is None or self.run_query is not None
 
 
 def _refuse_lookup(sql: str, key: tuple[Any, ...]) -> NoReturn:
@@ -55,6 +65,8 @@ class ReadPlan:
         self._dialect = dialect
         self._source = source
         self._lookup_queries: dict[Lookup, str] = {}
+        self.range_accesses = [access for access in accesses if access.limits]
+        accesses = [access for access in accesses if not access.limits]
         constant_locks: LockSet = {}
         for access in accesses:
             for key, mode in _list_constant_locks(access):
@@ -89,37 +101,47 @@ class ReadPlan:
                 self._add_access_locks(access, parameters, locks, self._source)
         for access in self._general_accesses:
             self._add_access_locks(access, parameters, locks, source or self._source)
+        for access in self.range_accesses:
+            self._add_range_locks(access, parameters, locks, source or self._source)
         for key, mode in self._constant_locks:
             locks[key] = locks.get(key, 0) | mode
 
-    def add_range_locks(self, parameters: Any, locks: LockSet, source: RowSource | None = None) -> None:
-        """Like `add_locks`, with a span instead of a table lock for each access that has a key range."""
-        source = source or self._source
-        locks[HAS_SPANS] = 0
-        for access in self.accesses:
-            if access.prefix:
-                self._add_access_locks(access, parameters, locks, source)
-            added = _list_constant_locks(access)
-            if access.key_range and not access.has_locking_clause:
-                prefix, minimum, maximum = access.key_range
-                limits = self._evaluate_bound(minimum, parameters, source) if minimum else [-(2**63)]
-                limits += self._evaluate_bound(maximum, parameters, source) if maximum else [2**63 - 1]
-                if [type(limit) is int and -(2**63) <= limit < 2**63 for limit in limits] == [True, True]:
-                    added = [
-                        (create_range_span(prefix.name, *limits), READ),
-                        ((access.table.name, None), READ),
-                    ]
-            for key, mode in added:
-                locks[key] = locks.get(key, 0) | mode
+    def _add_range_locks(self, access: Access, parameters: Any, locks: LockSet, source: RowSource) -> None:
+        table, boxes = access.table, []
+        if intervals := source.may_narrow(access) and list_intervals(access, parameters, source.run_query):
+            with suppress(UnboundedReadError):
+                columns = access.prefix.columns if access.prefix else ()
+                indexes = [table.value_indexes[name] for name in columns]
+                keys = _combine_values(self._encode_bounds(access, parameters, source), MAX_BOX_COUNT)
+                boxes = [
+                    create_box(table.rank_key_name, [*zip(indexes, key, key, strict=True), *intervals])
+                    for key in keys
+                ]
+        added = _list_constant_locks(access, has_box=bool(boxes))
+        if boxes:
+            added += [(box, access.mode) for box in boxes] + [(HAS_SPANS, 0), ((table.name, None), READ)]
+        elif access.prefix:
+            self._add_access_locks(access, parameters, locks, source)
+        for key, mode in added:
+            locks[key] = locks.get(key, 0) | mode
+
+    def _encode_bounds(self, access: Access, parameters: Any, source: RowSource) -> list[list[Any]]:
+        """Return the key components that each column of the prefix can have."""
+        return [
+            list(
+                map(
+                    access.table.domains[name].encode_operand, self._evaluate_bound(bound, parameters, source)
+                )
+            )
+            for name, bound in zip(access.prefix.columns if access.prefix else (), access.bounds, strict=True)
+        ]
 
     def _add_access_locks(self, access: Access, parameters: Any, locks: LockSet, source: RowSource) -> None:
         assert access.prefix
-        components = [[access.prefix.name]]
         try:
-            for name, bound in zip(access.prefix.columns, access.bounds, strict=True):
-                values = self._evaluate_bound(bound, parameters, source)
-                components.append(list(map(access.table.domains[name].encode_operand, values)))
-            added = [(key, access.mode) for key in _combine_values(components, MAX_KEY_COUNT)]
+            components = [[access.prefix.name], *self._encode_bounds(access, parameters, source)]
+            max_count = max(MAX_KEY_COUNT, *map(len, components))
+            added = [(key, access.mode) for key in _combine_values(components, max_count)]
         except UnboundedReadError:
             added = _list_constant_locks(replace(access, prefix=None))
         for key, mode in added:
@@ -181,14 +203,17 @@ def _find_written_row(
     )
 
 
-def _list_constant_locks(access: Access) -> list[tuple[LockKey, int]]:
+def _list_constant_locks(access: Access, has_box: bool = False) -> list[tuple[LockKey, int]]:
     """Return the locks of `access` that no parameter affects.
 
     Two locking clauses can reach one row through the keys of different prefixes. So each also locks the names
     of the prefixes, in a way that conflicts only if the prefixes differ.
     """
     table, mode = access.table, access.mode
-    locks: list[tuple[LockKey, int]] = [] if access.prefix else [((table.name,), mode)]
+    table_mode = mode & WRITE if has_box else mode
+    locks: list[tuple[LockKey, int]] = (
+        [((table.name,), table_mode)] if table_mode and not access.prefix else []
+    )
     if mode != READ:
         locks.append(((table.name, "for update"), READ))  # Only a READ key leads to an intention lock.
     if access.has_locking_clause:

@@ -3,6 +3,7 @@
 | Key | Mode |
 |---|---|
 | `(table,)` and each non-unique index prefix | WRITE |
+| The rank key, with all indexed values, which the boxes of range conditions cover | WRITE |
 | Each unique key of the row | EXCLUSIVE |
 | The existence of a referenced key | EXCLUSIVE for the parent row, READ for a child row |
 
@@ -24,7 +25,7 @@ Image = Sequence[Any]
 
 class _KeyRule(NamedTuple):
     name: str
-    components: tuple[tuple[int, Callable[[Any], Any]], ...]
+    components: tuple[tuple[int, Callable[[Any], Any] | None], ...]
     """The image index and the encoder of each value."""
     mode: int
     inputs: tuple[int, ...] | None = None
@@ -43,6 +44,8 @@ class RowPlan:
             )
             for prefix in table.prefixes
         ]
+        if components := tuple((table.image_indexes[name], encode) for name, encode in table.rank_components):
+            rules.append(_KeyRule(table.rank_key_name, components, WRITE, includes_null=True))
         rules += _build_identity_rules(table)
         rules += _build_uniqueness_rules(table)
         rules += [_build_parent_rule(table, key, schema.dialect) for _, key in schema.children[table.name]]
@@ -57,39 +60,75 @@ class RowPlan:
     def compile_function(self) -> Callable[[Image | None, Image | None, LockSet], None]:
         """Return a function of (old, new, locks) that adds the locks of one operation."""
         names: dict[str, Any] = {"UnboundedReadError": UnboundedReadError}
-        lines = [_format_lock(repr(self._table_key), WRITE)]
+        fixed_rules = [rule for rule in self._rules if rule.inputs is None and not rule.fallback_table]
+        lines = [_format_lock(repr(self._table_key), WRITE), "if new:"]
+        lines += _indent_lines(_format_rules(fixed_rules, "new", names) or ["pass"])
+        lines += ["if not new:", *_indent_lines(_format_rules(fixed_rules, "old", names) or ["pass"])]
+        indexes = dict.fromkeys(index for rule in fixed_rules for index, _ in rule.components)
+        lines += [f"elif old and {_format_difference(indexes)}:", "    pass"]
+        for rule in fixed_rules:
+            condition = _format_difference(index for index, _ in rule.components)
+            lines += _indent_lines([f"if {condition}:", *_indent_lines(_format_rules([rule], "old", names))])
         for rule in self._rules:
-            needs_lock = "True" if rule.inputs is None else _format_difference(rule.inputs)
-            has_other_key = _format_difference(index for index, _ in rule.components)
-            for image, condition in (
-                ("new", f"not old or {needs_lock}"),
-                ("old", f"not new or {needs_lock} and {has_other_key}"),
-            ):
-                lines.append(f"if {image} and ({condition}):")
-                lines += [f"    {line}" for line in _format_rule(rule, image, names)]
+            if rule not in fixed_rules:
+                lines += _format_conditional_rule(rule, names)
         return build_function("old, new, locks", lines, names)
+
+
+def _indent_lines(lines: list[str]) -> list[str]:
+    return [f"    {line}" for line in lines]
 
 
 def _format_lock(key: str, mode: int) -> str:
     return f"locks[{key}] = {mode}" + ("" if mode == EXCLUSIVE else f" | locks.get({key}, 0)")
 
 
-def _format_difference(indexes: Iterable[int]) -> str:
-    tests = (f"old[{n}] != new[{n}] or type(old[{n}]) is not type(new[{n}])" for n in indexes)
-    return f"({' or '.join(tests) or False})"
+def _format_difference(indexes: Iterable[int], *, compares_types: bool = False) -> str:
+    """Equal values of different types have equal keys, but an update between them still runs its checks."""
+    test = "old[{0}] != new[{0}]" + compares_types * " or type(old[{0}]) is not type(new[{0}])"
+    return f"({' or '.join(map(test.format, dict.fromkeys(indexes))) or False})"
 
 
-def _format_rule(rule: _KeyRule, image: str, names: dict[str, Any]) -> list[str]:
-    items = [repr(rule.name)]
-    for index, encode in rule.components:
-        value, encoder = f"{image}[{index}]", f"encode_{len(names)}"
-        names[encoder] = encode
-        items.append(f"{value} if type({value}) is int or {value} is None else {encoder}({value})")
-    return [
-        f"try: key = {format_tuple(items)}",
-        f"except UnboundedReadError: key = ({rule.fallback_table!r},)",
-        ("" if rule.includes_null else "if None not in key: ") + _format_lock("key", rule.mode),
-    ]
+def _format_conditional_rule(rule: _KeyRule, names: dict[str, Any]) -> list[str]:
+    needs_lock = "True" if rule.inputs is None else _format_difference(rule.inputs, compares_types=True)
+    has_other_key = _format_difference((index for index, _ in rule.components), compares_types=True)
+    lines = []
+    for image, condition in (
+        ("new", f"not old or {needs_lock}"),
+        ("old", f"not new or {needs_lock} and {has_other_key}"),
+    ):
+        fallback = _format_lock(repr((rule.fallback_table,)), rule.mode)
+        body = [
+            "try:",
+            *_indent_lines(_format_rules([rule], image, names)),
+            f"except UnboundedReadError: {fallback}",
+        ]
+        lines += [f"if {image} and ({condition}):", *_indent_lines(body)]
+    return lines
+
+
+def _format_rules(rules: Sequence[_KeyRule], image: str, names: dict[str, Any]) -> list[str]:
+    """Each value is encoded once for all `rules`."""
+    lines: list[str] = []
+    variables: dict[object, str] = {}
+    for index, encode in dict.fromkeys(each for rule in rules for each in rule.components):
+        variable = variables[index, encode] = f"value_{len(variables)}"
+        lines.append(f"{variable} = {image}[{index}]")
+        if encode is not None:
+            names[encoder := f"encode_{len(names)}"] = encode
+            test = f"type({variable}) is not int and {variable} is not None"
+            lines.append(f"if {test}: {variable} = {encoder}({variable})")
+    for rule in rules:
+        values = [variables[each] for each in rule.components]
+        key = format_tuple([repr(rule.name), *values])
+        # No access reads a rank key itself, so it has no other mode.
+        if rule.mode == EXCLUSIVE or (rule.mode == WRITE and rule.includes_null):
+            assignment = f"locks[{key}] = {rule.mode}"
+        else:
+            assignment = f"key = {key}; {_format_lock('key', rule.mode)}"
+        condition = "" if rule.includes_null else " and ".join(f"{value} is not None" for value in values)
+        lines.append(f"if {condition}: {assignment}" if condition else assignment)
+    return lines
 
 
 def _list_components(table: TableSchema, columns: Iterable[str | None]) -> tuple[tuple[int, Any], ...]:

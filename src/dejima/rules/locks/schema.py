@@ -1,17 +1,22 @@
 """The lockable structure of a catalog: index prefixes, foreign keys in both directions and triggers."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple
 
+from dejima.model.spans import format_rank_key_name
 from dejima.sql.catalog import Catalog
 from dejima.sql.definitions import ROWID_NAMES, Column, ForeignKey, Index, Table, Trigger
 from dejima.sql.dialect import Dialect, ParsedTrigger
 from dejima.sql.domains import Domain
 from dejima.sql.names import get_table_name
+from dejima.sql.orderings import Ordering
 from dejima.sql.parsing import parse_statement
 from dejima.sql.tree import get_target, list_writes
 
 PASSIVE_ACTIONS = ("NO ACTION", "RESTRICT")
+
+RankComponent = tuple[str, Callable[[Any], Any] | None]
+"""A column and the encoder of its values, if they need one."""
 
 
 def has_action(key: ForeignKey) -> bool:
@@ -28,7 +33,13 @@ class Prefix(NamedTuple):
 
 
 class TableSchema:
-    def __init__(self, table: Table, image_columns: Sequence[str], dialect: Dialect) -> None:
+    def __init__(
+        self,
+        table: Table,
+        image_columns: Sequence[str],
+        dialect: Dialect,
+        ordered_collations: Container[str | None] = (),
+    ) -> None:
         self.name = table.name
         self.definition = table
         self.columns = {column.name: column for column in table.columns}
@@ -47,6 +58,34 @@ class TableSchema:
             if name in self.image_indexes and (domain := dialect.get_domain(column))
         }
         self.prefixes = self._list_prefixes(indexes)
+        self.orderings: dict[str, Ordering] = {
+            name: ordering
+            for name, column in self.columns.items()
+            if name in self.image_indexes
+            and not column.is_generated
+            and (ordering := dialect.get_ordering(column, ordered_collations))
+        }
+        self.rank_components: list[RankComponent] = []
+        """The values of a rank key after its name. They cover all indexed columns."""
+        indexed_names = (name for index in indexes for name in index.columns if name)
+        self.rank_indexes = {
+            name: self._add_rank_component(name, self.orderings[name].encode_stored)
+            for name in indexed_names
+            if name in self.orderings
+        }
+        """By column, the index of its rank in a rank key."""
+        prefix_names = (name for each in self.prefixes if not each.is_unique for name in each.columns)
+        self.value_indexes = {
+            name: self._add_rank_component(name, self.domains[name].encode_stored)
+            for name in (prefix_names if self.rank_indexes else ())
+        }
+        """By column of a non-unique prefix, the index in a rank key of the value that its prefix has."""
+        self.rank_key_name = format_rank_key_name(self.name, (name for name, _ in self.rank_components))
+
+    def _add_rank_component(self, name: str, encode: Callable[[Any], Any] | None) -> int:
+        if (name, encode) not in self.rank_components:
+            self.rank_components.append((name, encode))
+        return 1 + self.rank_components.index((name, encode))
 
     def resolve_column(self, name: str) -> str:
         """Return `name`, or the column that it stands for if it is an alias of the rowid."""
@@ -102,7 +141,10 @@ class Schema:
         self.dialect = catalog.dialect
         self.tables = {
             name: TableSchema(
-                table, image_columns.get(name) or [column.name for column in table.columns], self.dialect
+                table,
+                image_columns.get(name) or [column.name for column in table.columns],
+                self.dialect,
+                catalog.ordered_collations,
             )
             for name, table in catalog.tables.items()
         }

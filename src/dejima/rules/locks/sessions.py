@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 from dejima.model.changes import EXCLUSIVE, LockSet
 from dejima.rules.locks.claims import Claim, find_claim
 from dejima.rules.locks.constraints import Access, Bound, Parameter
-from dejima.rules.locks.reads import NO_LOOKUPS, ReadPlan, RowSource, RunLookup
+from dejima.rules.locks.reads import NO_LOOKUPS, ReadPlan, RowSource
 from dejima.rules.locks.schema import Schema
 from dejima.rules.locks.statements import solve_without_claim
 from dejima.rules.locks.writes import StatementAnalyzer
@@ -29,13 +29,13 @@ class SessionPlan(NamedTuple):
     has_unknown_tables: bool = True
     """It may name a relation outside the catalog, such as a partition, and so read more than `reads`."""
 
-    def add_locks(self, parameters: Mapping[Any, Any], locks: LockSet, run_lookup: RunLookup) -> None:
+    def add_locks(self, parameters: Mapping[Any, Any], locks: LockSet, source: RowSource) -> None:
         """Add the locks that the statement needs before it runs, without the intention locks.
 
         `parameters` has the lifted literals, and the value of `$N` under the key N - 1. A value other than
-        None, an int, a str or a list of these locks the table that it is compared with.
+        None, an int, a str or a list of these locks the table, unless it is the limit of a range.
         """
-        self.reads.add_locks(parameters, locks, RowSource(run_lookup))
+        self.reads.add_locks(parameters, locks, source)
 
 
 class SessionPlanner:

@@ -148,7 +148,7 @@ class StatementPlan:
             claim,
             order,
             bool(term.args.get("desc")),
-            self._build_plan([replace(access, mode=READ)]),
+            self._build_plan([replace(access, mode=READ, limits=())]),
             other_reads,
         )
 

@@ -35,6 +35,12 @@ def _select_names(relation: str, numbers: str) -> str:
         LEFT JOIN pg_attribute ON attrelid = {relation} AND attnum = number ORDER BY ordinal)"""
 
 
+ORDERED_COLLATIONS = """
+SELECT name FROM pg_database AS d, unnest('{C,POSIX,ucs_basic,pg_c_utf8,NULL}'::text[]) AS name,
+    coalesce(to_jsonb(d) ->> 'datlocprovider', 'c') AS provider
+WHERE datname = current_database() AND pg_encoding_to_char(encoding) = 'UTF8'
+    AND (name IS NOT NULL OR provider = 'b' OR provider = 'c' AND datcollate IN ('C', 'POSIX'))"""
+"""NULL is the database's default. Before glibc 2.35, C.UTF-8 does not sort by code point."""
 RELATIONS = f"""{_WITH_RELATION}
 SELECT oid, root, relkind, relname, nspname, format('%I.%I', nspname, relname) AS sql_name,
     CASE nspname WHEN 'public' THEN relname::text ELSE nspname || '.' || relname END AS name,

@@ -134,6 +134,7 @@ class MemberSchema:
                 each.name: self._names[each.root] for each in relations if each.oid != each.root
             },
             management_reasons=reasons,
+            ordered_collations=frozenset(name for (name,) in session.execute(queries.ORDERED_COLLATIONS)),
             former_defaults=read_former_defaults(session),
             unmanaged_tables=frozenset(table_graph.tables).difference(reasons),
             warnings=tuple(

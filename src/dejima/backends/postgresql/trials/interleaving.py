@@ -25,6 +25,7 @@ from dejima.engine.interface import Step, StepResult
 from dejima.engine.refusals import StepError, collect_result_rows
 from dejima.errors import DatabaseUnavailableError
 from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
+from dejima.model.spans import HAS_SPANS, SpanIndex
 
 
 class InterleavingError(Exception):
@@ -155,6 +156,17 @@ class TaskSequence:
         return results[::-1]
 
 
+def _have_span_conflict(lock_sets: list[LockSet]) -> bool:
+    """All other comparisons of interleaved steps are by key, so steps that conflict otherwise run alone."""
+    return any(
+        index.has_conflict(other.items())
+        for locks in lock_sets
+        if HAS_SPANS in locks and (index := SpanIndex(locks))
+        for other in lock_sets
+        if other is not locks
+    )
+
+
 class InterleavedBatch:
     """Runs `trials` once, on the state of `runner`. Afterwards `keep_operations` must set its new state."""
 
@@ -185,6 +197,8 @@ class InterleavedBatch:
                 if all(task.needs_rollback for task in requesters):
                     self._restart_transaction()
                 self._run_round([task for task in requesters if not task.needs_rollback])
+            if _have_span_conflict([task.locks for task in all_tasks]):
+                raise InterleavingError
             return self._trials
         except InterleavingError:
             self._transaction.queue_rollback()  # The server's transaction may have failed or ended.
