@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from dejima.verification.bench.history import Sample, read_history
+from dejima.verification.bench.history import History, Sample, read_history
 from dejima.verification.bench.load import run_shards
 from dejima.verification.bench.parameters import DatabaseKind, GimletParameters, Load, Profile
 from dejima.verification.bench.report import Report, compute_percentiles
@@ -50,9 +50,12 @@ class LoadSeries:
         with run_shards(self._directory, history_directory, load, shards) as running_load:
             yield running_load.start_time + WARMUP_SECONDS
 
+    def read_history(self) -> History:
+        """Return that of the last load."""
+        return read_history(self._history_directories[-1])
+
     def read_samples(self) -> list[Sample]:
-        """Return the operations of the last load."""
-        return list(read_history(self._history_directories[-1]).read_samples())
+        return list(self.read_history().read_samples())
 
     def run_load(self, rate: float, seconds: float, **fields: Any) -> list[Sample]:
         with self.start_load(rate, seconds, **fields):
