@@ -493,14 +493,26 @@ def test_neighbor_resynchronizes_while_a_member_is_suspended(scenario, name):
     scenario.wait_for_suspended_members("f")
     assert scenario.increment("g", "tariff") == scenario.increment("p", "terminal") == "committed"
     lose_log(scenario, name, backup)
-    with patch("dejima.protocol.membership.key_recovery.KeyRecovery.check_group", return_value=True):
-        scenario.nodes[name].resynchronize(matches_keys=True)
-        scenario.wait_until(lambda: scenario.nodes[name].has_state("ready"))
+    scenario.nodes[name].resynchronize(matches_keys=True, may_lose_keys=name == "d")
+    scenario.wait_until(lambda: scenario.nodes[name].has_state("ready"))
     assert scenario.list_suspended_members(name) == ["f"]
     assert scenario.increment("g", "tariff") == scenario.increment("p", "terminal") == "committed"
     scenario.set_maintenance("f", is_enabled=False)
     scenario.heal_and_check()
     assert [scenario.get_value("f", table) for table in ("ride", "terminal", "tariff")] == [1, 3, 3]
+
+
+def test_controller_that_was_the_only_party_learns_of_the_suspension_again():
+    scenario = SuspensionScenario({name: GROUPS[name] for name in ("ad", "df", "dp")})
+    backup = scenario.nodes["d"].create_backup()
+    reconnect = scenario.suspend_members("f")
+    assert scenario.increment("p", "terminal") == "committed"
+    lose_log(scenario, "d", backup)
+    reconnect()
+    scenario.nodes["d"].resynchronize(matches_keys=True, may_lose_keys=True)
+    scenario.wait_until(lambda: scenario.nodes["d"].has_state("ready"))
+    scenario.heal_and_check()
+    assert scenario.get_value("f", "terminal") == 1
 
 
 def test_resynchronization_keeps_rows_that_only_suspended_members_have(scenario):
@@ -510,9 +522,10 @@ def test_resynchronization_keeps_rows_that_only_suspended_members_have(scenario)
         scenario.set_maintenance(name, is_enabled=True)
         scenario.wait_until(lambda name=name: scenario.nodes[name].has_state("suspended"))
     lose_log(scenario, "a", backup)
-    with patch("dejima.protocol.membership.key_recovery.KeyRecovery.check_group", return_value=True):
-        scenario.nodes["a"].resynchronize(matches_keys=True)
-        scenario.wait_until(lambda: scenario.nodes["a"].has_state("ready"))
+    scenario.nodes["a"].resynchronize(matches_keys=True)
+    scenario.wait_until(lambda: "were suspended" in scenario.nodes["a"].get_status().fence_reason)
+    scenario.nodes["a"].resynchronize(matches_keys=True, may_lose_keys=True)
+    scenario.wait_until(lambda: scenario.nodes["a"].has_state("ready"))
     for name in "gf":
         scenario.set_maintenance(name, is_enabled=False)
     scenario.heal_and_check()

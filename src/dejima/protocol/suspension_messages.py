@@ -51,6 +51,7 @@ class EpochRequest(_Message, tag=112):
 
 class EpochReply(_Message, tag=113):
     nonce: int
+    """0 if the controller sends it unasked."""
     epochs: dict[str, int]
 
 

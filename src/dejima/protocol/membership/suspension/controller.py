@@ -142,7 +142,9 @@ class Controller(BatchPolicy):
 
     def _send_poll(self, name: str) -> None:
         if member := self._members.get(name):
-            poll = MemberPoll(self.select_epochs(name), member.durable_version, self._may_resume(name))
+            poll = MemberPoll(
+                self._epochs.state.epochs.copy(), member.durable_version, self._may_resume(name)
+            )
             self._outbox.send(name, poll)
 
     def _may_resume(self, name: str) -> bool:

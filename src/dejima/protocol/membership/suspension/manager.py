@@ -92,7 +92,9 @@ class Suspensions:
             roster, clock, outbox, detector, fencing, epochs, switch_attempts, switches
         )
         self.member = SuspendableMember(roster, clock, outbox, fencing, groups, participant, epochs, catch_up)
-        self.recovery = EpochRecovery(roster, clock, outbox, fencing, epochs, self._controller)
+        self.recovery = EpochRecovery(
+            roster, clock, outbox, detector, fencing, groups, epochs, self._controller
+        )
         self.handle_chunk = catch_up.handle_chunk
         epochs.listeners.append(self._handle_epochs)
         groups.listeners.append(self._handle_reconfiguration)
@@ -109,6 +111,7 @@ class Suspensions:
 
     def handle_heartbeat(self) -> None:
         self._controller.handle_heartbeat()
+        self.recovery.send_notices()
         if self._controller.plan:
             self._activate()
 
