@@ -19,6 +19,7 @@ def run_simulation(
     reconfigure: Annotated[bool, typer.Option(help="Instead, join, change, leave and evict.")] = False,
     standbys: Annotated[bool, typer.Option(help="Give one or two peers standbys, which fail too.")] = False,
     overload: Annotated[bool, typer.Option(help="Instead, write faster than some peers can commit.")] = False,
+    suspension: Annotated[bool, typer.Option(help="Add suspendable members, with long outages.")] = False,
     workers: Annotated[
         bool, typer.Option(help="Give each peer up to three workers, which fail too.")
     ] = False,
@@ -29,11 +30,11 @@ def run_simulation(
         return
     from dejima.verification.simulation import overload as overload_run
     from dejima.verification.simulation import reconfiguration, run
+    from dejima.verification.simulation import suspension as suspension_run
     from dejima.verification.simulation.standbys import run as standby_run
 
-    module = (
-        reconfiguration if reconfigure else standby_run if standbys else overload_run if overload else run
-    )
+    options = {reconfiguration: reconfigure, standby_run: standbys, overload_run: overload}
+    module = next((each for each, is_set in (options | {suspension_run: suspension}).items() if is_set), run)
     run_seed = partial(module.run_seed, has_workers=workers)
     counts, failed_seeds = (
         _trace_seed(run_seed, seed) if count == 1 else _sweep_seeds(run_seed, seed, count, processes)

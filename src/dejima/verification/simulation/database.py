@@ -1,7 +1,7 @@
 """A production SQLite adapter whose commits are observed, and whose contents can be saved and restored."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, cast
 
 from msgspec import msgpack
@@ -13,6 +13,7 @@ from dejima.engine.adapter import Adapter
 from dejima.engine.chunks.encoding import iterate_operations
 from dejima.engine.interface import Commit, Trial, TrialRequest
 from dejima.protocol.membership.plan import Files
+from dejima.protocol.records import EpochsChanged, decode_configuration
 from dejima.verification.simulation.scheduler import Scheduler, ViolationError
 
 
@@ -58,6 +59,8 @@ class AppliedCommit:
     """The scheduler event in which the commit first became visible."""
     rows: list[tuple[Any, ...]] | None = None
     """The result of the state query, if a database transaction ended with this commit."""
+    epochs: dict[str, int] = field(default_factory=dict)
+    """Of a suspension or a resumption."""
 
 
 def encode_operations(commit: Commit) -> bytes:
@@ -141,6 +144,9 @@ class ObservedDatabase:
         operations = encode_operations(commit)
         if self.position == len(self.history):
             self.history.append(AppliedCommit(commit.transaction_id, operations, self._scheduler.event_count))
+            for record in decode_configuration(commit) if commit.configuration else ():
+                if isinstance(record, EpochsChanged):
+                    self.history[-1].epochs = record.epochs
         recorded = self.history[self.position]
         self.position += 1
         if (recorded.transaction_id, recorded.operations) != (commit.transaction_id, operations):

@@ -73,6 +73,11 @@ class DiskFaults:
         self._peer_backups[peer.name] = [peer.create_backup()]
         self._match_keys_when_required(peer)
 
+    def repeat_resynchronization(self, peer: PeerProcess) -> None:
+        """Use both options that a fence reason can ask for."""
+        peer.resynchronize(matches_keys=True, may_lose_keys=True)
+        self._peer_backups[peer.name] = [peer.create_backup()]
+
     def _match_keys_when_required(self, peer: PeerProcess) -> None:
         """Repeat the resynchronization with `matches_keys` only if the peer's fence reason asks for it."""
         if peer.has_state("fenced") and "--match-keys" in peer.get_status().fence_reason:

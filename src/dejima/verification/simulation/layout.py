@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from random import Random
 
-from dejima.config.model import Settings
+from dejima.config.model import Settings, Suspension
 from dejima.verification.simulation.tags import get_zone_scope
 
 ZONES = (0, 1, 2)
@@ -38,6 +38,8 @@ class GroupLayout:
     """The group shares the listed `item` rows of these zones."""
     pair_sides: tuple[str, ...] = ()
     """The group shares these columns of `pair`, so the two halves of a change can take different paths."""
+    suspendable: tuple[str, ...] = ()
+    """These members are suspendable from `item`, so no other group of theirs has a zone."""
 
     @property
     def scopes(self) -> tuple[str, ...]:
@@ -74,6 +76,7 @@ class Layout:
     settings: Settings = field(default_factory=Settings)
     amender: str | None = None
     """The peer whose putbacks store `amend_value` of each value. Without one, no peer amends anything."""
+    suspension: Suspension | None = None
 
     @cached_property
     def groups_by_peer(self) -> dict[str, dict[str, GroupLayout]]:

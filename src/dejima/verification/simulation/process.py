@@ -410,7 +410,7 @@ class PeerProcess(NodeProcess[Peer]):
         self.history_before_rollback = self.database.history.copy()
         del self.database.history[self.database.position :]
 
-    def resynchronize(self, *, matches_keys: bool = False) -> None:
+    def resynchronize(self, *, matches_keys: bool = False, may_lose_keys: bool = False) -> None:
         """Restart with a new log that makes the peer copy its shared tables from its neighbours."""
         self.crash()
         self._scheduler.trace_event(self.name, "gets a resynchronization log")
@@ -420,6 +420,7 @@ class PeerProcess(NodeProcess[Peer]):
             create_resynchronization_log(
                 self.database.position,
                 matches_keys=matches_keys,
+                may_lose_keys=may_lose_keys,
                 last_commit_time=self.database.get_applied_time(),
             )
         )

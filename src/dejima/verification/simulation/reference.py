@@ -28,6 +28,8 @@ class Execution(NamedTuple):
 class ReferenceModel:
     def __init__(self, layout: Layout) -> None:
         self.states = {name: create_initial_state() for name in layout.peers}
+        self.suspended_peers: frozenset[str] = frozenset()
+        """Changes of items neither reach nor leave them."""
         self._layout = layout
         self._peers = layout.peers
         self._find_reached_peers = cache(layout.find_reached_peers)
@@ -52,6 +54,25 @@ class ReferenceModel:
             self._may_block_amender(origin, unamended_items),
         )
 
+    def catch_up(self, name: str) -> None:
+        """Run the putbacks of the net changes that `name` has missed, or raise `RejectionError`."""
+        [group] = (each for each in self._layout.groups_by_peer[name].values() if each.zones)
+        source = self.states[next(each for each in group.members if each not in group.suspendable)]
+        state = self.states[name] = self.states[name].copy()
+        for table, item_id in sorted({*source, *state}):
+            old, new = get_listed_item(state, item_id), get_listed_item(source, item_id)
+            is_shared = table == "item" and get_zone(item_id) in group.zones
+            if not is_shared or (old and old.writer) == (new and new.writer):
+                continue
+            if new is None:
+                self._put_back_deletion(name, state, item_id)
+                continue
+            upsert_item(state, item_id, new.value, new.writer)
+            if old is not None:
+                self._count_putback(name, state, item_id)
+            self._check_constraint(name, state)
+            self._check_reject_rules(name, state, new, None)
+
     def _may_block_amender(self, origin: str, unamended_items: Sequence[Item]) -> bool:
         refusing_peers = set()
         for item in unamended_items:
@@ -70,6 +91,8 @@ class ReferenceModel:
     def _copy_reached_states(self, states: dict[str, State], origin: str, scope: str) -> list[str]:
         """Return the other peers that a change in `scope` reaches, after adding them to `states`."""
         names = self._find_reached_peers(origin, scope)
+        if scope not in PAIR_SIDES and self.suspended_peers:
+            names = [name for name in names if self.suspended_peers.isdisjoint((origin, name))]
         states.update({name: self.states[name].copy() for name in names if name not in states})
         return names
 

@@ -10,7 +10,7 @@ from dejima.verification.simulation.actions import UpdateItem
 from dejima.verification.simulation.clients import Clients, Transaction
 from dejima.verification.simulation.cluster import Cluster
 from dejima.verification.simulation.faults import FaultInjector
-from dejima.verification.simulation.layout import generate_layout
+from dejima.verification.simulation.layout import Layout, generate_layout
 from dejima.verification.simulation.network import Conditions
 from dejima.verification.simulation.privacy import PrivacyChecker
 from dejima.verification.simulation.progress import (
@@ -40,7 +40,7 @@ def run_seed(seed: int, write_trace: TraceWriter | None = None, *, has_workers: 
 
 class Run:
     def __init__(self, seed: int, write_trace: TraceWriter | None) -> None:
-        self._layout = layout = generate_layout(Random(f"layout {seed}"))
+        self._layout = layout = self._generate_layout(Random(f"layout {seed}"))
         self.cluster = Cluster(self._build_alliance(), open_databases(layout), STATE_QUERY, seed, write_trace)
         self.cluster.scheduler.trace_event("layout", layout)
         self.cluster.network.observers.append(PrivacyChecker(layout).check_packet)
@@ -64,6 +64,9 @@ class Run:
         check_safety(self._layout, cluster, clients.transactions)
         check_copies(cluster)
         return self._count_events()
+
+    def _generate_layout(self, random: Random) -> Layout:
+        return generate_layout(random)
 
     def _build_alliance(self) -> Alliance:
         return build_alliance(self._layout)

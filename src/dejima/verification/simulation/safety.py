@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from dejima.model.transactions import Outcome, Status
 from dejima.protocol.membership.resynchronization import RESYNCHRONIZATION_ID
+from dejima.protocol.membership.suspension.state import is_suspension
 from dejima.verification.simulation.actions import RejectionError, Rows, UpdatePair
 from dejima.verification.simulation.clients import Transaction
 from dejima.verification.simulation.cluster import Cluster
@@ -17,7 +18,7 @@ from dejima.verification.simulation.layout import PAIR_SIDES, Layout
 from dejima.verification.simulation.orders import merge_orders
 from dejima.verification.simulation.reference import Execution, ReferenceModel
 from dejima.verification.simulation.scheduler import ViolationError
-from dejima.verification.simulation.state import State, get_zone, parse_state
+from dejima.verification.simulation.state import State, get_listed_item, get_zone, parse_state
 from dejima.verification.simulation.tags import find_tags
 
 _MODELLED_CODES = ("check_violation", "rule_rejected", "unexpected_row_count")
@@ -97,6 +98,7 @@ class _SafetyChecker:
         self._lost_numbers = lost_numbers
         self._layout = layout
         self._replayed_numbers: set[int] = set()
+        self._epochs: dict[str, int] = {}
         self._unexplained_outcomes = self._list_outcomes_without_effect()
 
     def check_histories(self) -> None:
@@ -113,6 +115,13 @@ class _SafetyChecker:
 
     def _replay_commit(self, commits: Mapping[str, AppliedCommit], lost_steps: list[int]) -> None:
         """Replay one atomic batch of client transactions, given its commit at each peer."""
+        if any(commit.epochs for commit in commits.values()):
+            self._replay_switch(commits)
+        elif len({name in self._model.suspended_peers for name in commits}) > 1:
+            transaction_id = next(iter(commits.values())).transaction_id
+            raise ViolationError(
+                f"P3: suspended and active peers have applied {transaction_id}: {[*commits]}"
+            )
         orders = [
             [number for number in numbers if number not in self._replayed_numbers]
             for numbers in (*(_list_numbers([commit]) for commit in commits.values()), lost_steps)
@@ -123,6 +132,35 @@ class _SafetyChecker:
             self._explain_outcomes()
         for name, commit in commits.items():
             self._check_state(name, commit)
+
+    def _replay_switch(self, commits: Mapping[str, AppliedCommit]) -> None:
+        """A member that resumes gets the net effect of all that it has missed, in this one commit."""
+        for member, epoch in (each for commit in commits.values() for each in commit.epochs.items()):
+            self._epochs[member] = max(epoch, self._epochs.get(member, 0))
+        suspended_peers = frozenset(member for member, epoch in self._epochs.items() if is_suspension(epoch))
+        for member in self._model.suspended_peers - suspended_peers:
+            if member not in commits and member not in self._unrepaired_peers:
+                raise ViolationError(f"P2: {member} has resumed without a catch-up")
+            try:
+                if member in commits:
+                    self._model.catch_up(member)
+            except RejectionError as error:
+                raise ViolationError(f"P4: {member} has resumed, although {error}") from None
+        self._model.suspended_peers = suspended_peers
+        self._explain_outcomes()
+
+    def _check_suspended_origin(self, transaction: Transaction, state: State) -> None:
+        """`state` is the origin's after `transaction`."""
+        previous = self._model.states[transaction.origin]
+        zones = {
+            zone for each in self._layout.groups_by_peer[transaction.origin].values() for zone in each.zones
+        }
+        for _, item_id in (
+            key for key in {*state, *previous} if key[0] == "item" and get_zone(key[1]) in zones
+        ):
+            old, new = get_listed_item(previous, item_id), get_listed_item(state, item_id)
+            if (old and old.writer) != (new and new.writer):
+                raise ViolationError(f"P4: {transaction} changed a shared item at a suspended member")
 
     def _execute_transaction(self, transaction: Transaction) -> Execution:
         return self._model.execute_transaction(transaction.origin, transaction.actions, transaction.number)
@@ -135,6 +173,8 @@ class _SafetyChecker:
         for name in execution.states:
             if name not in commits and name not in self._unrepaired_peers:
                 raise ViolationError(f"P2: {transaction} was applied at {list(commits)}, but not at {name}")
+        if transaction.origin in self._model.suspended_peers & execution.states.keys():
+            self._check_suspended_origin(transaction, execution.states[transaction.origin])
         self._model.states.update(execution.states)
         affected = [commits[name] for name in execution.states if name in commits] or commits.values()
         apply_indexes = [commit.event_index for commit in affected]

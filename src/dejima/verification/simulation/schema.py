@@ -60,6 +60,7 @@ def build_alliance(layout: Layout) -> Alliance:
         },
         groups={name: _build_group(layout, group) for name, group in layout.groups.items()},
         settings=layout.settings,
+        suspension=layout.suspension,
     )
 
 
@@ -75,18 +76,19 @@ def _list_written_columns(layout: Layout) -> list[str]:
 def _build_group(layout: Layout, group: GroupLayout) -> Group:
     integer, text = ColumnType.INTEGER, ColumnType.TEXT
     item_columns = dict.fromkeys(["id", "zone", *_list_written_columns(layout)], integer) | {"writer": text}
-    tables = {"item": SharedTable(("id",), item_columns)}
+    tables = {"item": SharedTable(("id",), item_columns)} if group.zones else {}
     if group.pair_sides:
         columns = {f"{side}_writer": text for side in group.pair_sides}
         tables["pair"] = SharedTable(("id",), {"id": integer, **columns})
-    return Group(group.members, tables)
+    return Group(group.members, tables, suspendable={"item": group.suspendable} if group.suspendable else {})
 
 
 def _build_peer_config(layout: Layout, name: str) -> PeerConfig:
     peer = layout.peers[name]
     shares = []
     for group_name, group in layout.groups_by_peer[name].items():
-        shares.append(_build_item_share(layout, group_name, name))
+        if group.zones:
+            shares.append(_build_item_share(layout, group_name, name))
         if group.pair_sides:
             columns = ", ".join(f"{side}_writer" for side in group.pair_sides)
             shares.append(Share(group_name, "pair", view=f"SELECT id, {columns} FROM pair"))
