@@ -19,6 +19,7 @@ from dejima.cli import (
     history,
     init,
     maintenance,
+    member,
     nodes,
     reconfigure,
     simulate,
@@ -52,6 +53,7 @@ app.add_typer(cluster.app, name="cluster")
 app.command("reconfigure")(reconfigure.reconfigure_nodes)
 app.add_typer(alliance.app, name="alliance")
 app.add_typer(group.app, name="group")
+app.add_typer(member.app, name="member")
 app.command("verify")(verify.verify_alliance)
 app.command("diff")(diff.list_differences)
 app.add_typer(nodes.peer_app, name="peer")

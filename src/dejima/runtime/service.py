@@ -151,6 +151,9 @@ class PeerService(DataService, SessionService, Protocol):
     def release_group(self, name: str, on_finished: Callable[[str], None]) -> None:
         """Release the rows of a group with an evicted member. `on_finished` gets a refusal's cause, or ""."""
 
+    def set_maintenance(self, on_finished: Callable[[str], None], *, is_enabled: bool) -> None:
+        """Ask for this member's suspension, or end that. `on_finished` gets a refusal's cause, or ""."""
+
     def get_status(self) -> PeerStatus: ...
 
     def get_timings(self) -> Timings: ...

@@ -258,6 +258,10 @@ class RunningPeer:
     def release_group(self, name: str, on_finished: Callable[[str], None]) -> None:
         self._call_peer(self._peer.reconfiguration.release_group, name, on_finished)
 
+    def set_maintenance(self, on_finished: Callable[[str], None], *, is_enabled: bool) -> None:
+        suspensions = self._peer.reconfiguration.suspensions
+        self._call_peer(lambda: suspensions.set_maintenance(on_finished, is_enabled=is_enabled))
+
     def get_status(self) -> PeerStatus:
         self._verifier.explain_refusals()
         status = self._peer.get_status(time())

@@ -92,7 +92,7 @@ function listProblems() {
 
 function describeState() {
   const { status } = overview;
-  if (status.state !== "ready") return `${status.state} ${status.fence_reason}`.trim();
+  if (status.state !== "ready") return `${status.state} ${status.fence_reason || status.suspension}`.trim();
   if (!hasWitnessMajority()) return "no witness majority: shared writes fail";
   return listProblems().length ? "degraded: see the findings" : "ready";
 }
@@ -148,7 +148,8 @@ function renderChart(id, primaryField, secondaryField) {
 
 /** A peer that is not ready pings nobody, so it knows only of failures. */
 function createNodeBadge(name) {
-  const isKnown = overview.status.state === "ready" || !isReachable(name);
+  if (overview.status.suspended_members.includes(name)) return createBadge(`${name}: suspended`, false);
+  const isKnown = ["ready", "suspended"].includes(overview.status.state) || !isReachable(name);
   return isKnown ? createBadge(name, isReachable(name)) : createElement("span", { class: "muted" }, `? ${name}`);
 }
 
@@ -167,7 +168,9 @@ function renderHealth() {
   setChildren("findings", isCurrent && findings.length ? findings : [placeholder]);
   const canCommit = status.state === "ready" && !status.database_problem && hasWitnessMajority();
   const canVote = (name) => isReachable(name) && !status.nodes_with_database_problem.includes(name);
-  const isWritable = (group) => canCommit && !status.groups[group] && members[group].every(canVote);
+  const isAvailable = (group) => (name) =>
+    status.suspended_members.includes(name) ? overview.suspendable_members[group].includes(name) : canVote(name);
+  const isWritable = (group) => canCommit && !status.groups[group] && members[group].every(isAvailable(group));
   const groups = Object.keys(members);
   setChildren("group-count", isCurrent ? [`${groups.filter(isWritable).length} of ${groups.length} take writes`] : []);
   renderTable("groups", ["Group", "Other members"], groups

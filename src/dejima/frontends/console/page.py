@@ -53,6 +53,10 @@ def encode_overview(context: ApiContext, request: Request) -> bytes:
         "alliance": service.alliance.name,
         "peer": service.name,
         "members": {name: group.members for name, group in service.alliance.get_groups(service.name).items()},
+        "suspendable_members": {
+            name: [each for each in group.members if group.select_suspendable_tables(each) == group.tables]
+            for name, group in service.alliance.get_groups(service.name).items()
+        },
         "witnesses": context.get_witnesses(),
         "status": status,
         "problems": list(list_problems(service.name, status)),

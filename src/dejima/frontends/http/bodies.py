@@ -102,6 +102,11 @@ class ReleaseBody(Struct, forbid_unknown_fields=True):
     """A group that an eviction has dissolved."""
 
 
+class MaintenanceBody(Struct, forbid_unknown_fields=True):
+    is_enabled: bool
+    """Whether the member stays suspended. Its peer remembers that across restarts."""
+
+
 class VerificationBody(Struct):
     verified: bool
     tables: list[TableReport]
@@ -140,6 +145,10 @@ def decode_query(body: bytes, dialect: Dialect) -> tuple[Statement, ParameterTyp
 
 def decode_release(body: bytes) -> ReleaseBody:
     return _decode_body(msgspec.json.Decoder(ReleaseBody), body)
+
+
+def decode_maintenance(body: bytes) -> MaintenanceBody:
+    return _decode_body(msgspec.json.Decoder(MaintenanceBody), body)
 
 
 def encode_outcome(outcome: Outcome) -> bytes:

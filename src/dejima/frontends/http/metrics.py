@@ -115,6 +115,13 @@ class PeerCollector(Collector):
         yield _create_family(GaugeMetricFamily, "node_reachable", "0 if it stopped answering.", "node", nodes)
         nodes = {name: name in status.slow_nodes for name in sorted(names.union(status.slow_nodes))}
         yield _create_family(GaugeMetricFamily, "node_slow", "1 if it answers slowly.", "node", nodes)
+        if suspension := service.alliance.suspension:
+            suspended = {*status.suspended_members, *[service.name] * (status.state == "suspended")}
+            names = suspended.union(members.intersection(suspension.members))
+            nodes = {name: name in suspended for name in sorted(names)}
+            yield _create_family(
+                GaugeMetricFamily, "member_suspended", "1 if it is suspended.", "member", nodes
+            )
 
 
 def _create_family(

@@ -7,6 +7,7 @@ import msgspec
 from dejima.frontends import limits
 from dejima.frontends.http.bodies import (
     CommitBody,
+    MaintenanceBody,
     OutcomeBody,
     QueryBody,
     QueryResultBody,
@@ -33,6 +34,7 @@ BODY_TYPES = (
     VerificationBody,
     TimingsBody,
     ReleaseBody,
+    MaintenanceBody,
 )
 STATUS_DESCRIPTIONS = {
     Status.COMMITTED: "Durable and visible at every affected peer.",
@@ -96,6 +98,14 @@ def _describe_data_paths() -> Json:
             | {200: _describe_body("The release is durable.", ReleaseBody)}
             | {403: _describe_body("The token is read-only.", RefusalBody)},
             request_type=ReleaseBody,
+        ),
+        "/v1/maintenance": _describe_path(
+            "setMaintenance",
+            "Ask for this member's suspension, or end that. The status shows when it is in effect.",
+            _describe_statuses(Status.INVALID, Status.UNAVAILABLE)
+            | {200: _describe_body("The request is durable.", MaintenanceBody)}
+            | {403: _describe_body("The token is read-only.", RefusalBody)},
+            request_type=MaintenanceBody,
         ),
         "/v1/changes": _describe_path(
             "streamChanges",

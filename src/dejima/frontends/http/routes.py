@@ -23,6 +23,8 @@ from dejima.frontends.tokens import NO_ACCESS, READ_ACCESS, WRITE_ACCESS
 from dejima.model.transactions import Refusal, Status
 from dejima.runtime.service import PeerService, create_not_primary_refusal
 
+SERVING_STATES = ("ready", "suspended")
+"""A suspended member answers reads and takes local writes."""
 METRICS_HEAD = format_head(200, content_type="text/plain; version=0.0.4; charset=utf-8")
 
 
@@ -41,6 +43,7 @@ class PeerRouter(Router):
             b"/v1/changes": (b"GET", READ_ACCESS, ChangeFeed(context).open_stream),
             b"/v1/verify": (b"GET", READ_ACCESS, VerifyEndpoint(context).start_verification),
             b"/v1/release": (b"POST", WRITE_ACCESS, self._release_group),
+            b"/v1/maintenance": (b"POST", WRITE_ACCESS, self._set_maintenance),
             b"/metrics": (b"GET", READ_ACCESS, partial(self._probe_first, self._send_metrics)),
             b"/openapi.json": (b"GET", READ_ACCESS, self._send_description),
             **{path: (b"GET", NO_ACCESS, handler) for path, handler in console.PAGE_HANDLERS.items()},
@@ -68,15 +71,25 @@ class PeerRouter(Router):
         self._start_task(probe_and_respond())
 
     def _release_group(self, connection: Responder, request: Request) -> None:
-        def send_result(cause: str) -> None:
-            if cause:
-                return self._send_error(connection, STATUS_HEADS[Status.INVALID], "release_refused", cause)
-            connection.send_response(OK_HEAD, bodies.encode_json(body))
-
         body = bodies.decode_release(request.body)
         if not self._service.is_ready():
             return connection.send_refusal(self._context.queries.not_ready)
-        self._service.release_group(body.group, send_result)
+        self._service.release_group(
+            body.group, partial(self._send_result, connection, body, "release_refused")
+        )
+
+    def _set_maintenance(self, connection: Responder, request: Request) -> None:
+        body = bodies.decode_maintenance(request.body)
+        if not self._service.is_ready():
+            return connection.send_refusal(self._context.queries.not_ready)
+        send_result = partial(self._send_result, connection, body, "not_suspendable")
+        self._service.set_maintenance(send_result, is_enabled=body.is_enabled)
+
+    def _send_result(self, connection: Responder, body: object, code: str, cause: str) -> None:
+        """Repeat the request's `body`, unless there is a `cause` for a refusal with `code`."""
+        if cause:
+            return self._send_error(connection, STATUS_HEADS[Status.INVALID], code, cause)
+        connection.send_response(OK_HEAD, bodies.encode_json(body))
 
     async def _look_up_outcome(self, connection: Responder, idempotency_key: str) -> None:
         outcome = await self._service.get_outcome(idempotency_key)
@@ -88,8 +101,8 @@ class PeerRouter(Router):
     def _send_health(self, connection: Responder, request: Request) -> None:
         if not self._service.is_ready():
             connection.send_refusal(self._context.queries.not_ready)
-        elif (status := self._service.get_status()).state != "ready" or status.database_problem:
-            code = "database_unavailable" if status.state == "ready" else status.state
+        elif (status := self._service.get_status()).state not in SERVING_STATES or status.database_problem:
+            code = "database_unavailable" if status.state in SERVING_STATES else status.state
             connection.send_refusal(
                 Refusal(Status.UNAVAILABLE, code, "the peer takes no writes", self._service.name)
             )
