@@ -1,6 +1,7 @@
 """`dejima bench`: whole runs on one machine, and their phases for several machines."""
 
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, TypeVar
 
@@ -33,6 +34,7 @@ app = typer.Typer(no_args_is_help=True, help="Run verified benchmarks.")
 
 GIMLET, CHAIN, LOAD = GimletParameters(), ChainParameters(), Load()
 MAX_BURST_FACTOR = 100
+SUSPENSION_TIMEOUT_SECONDS = 10.0
 PRODUCTION_SQL_FRACTION = 0.5
 
 Rate = Annotated[float, Option(min=0.1, help="Shared writes per second, open loop.")]
@@ -152,6 +154,13 @@ def run_gimlet(
         bool,
         Option("--random-pauses", help="In every second interval of 4 s, pause a random member each second."),
     ] = False,
+    suspension: Annotated[
+        bool, Option("--suspension", help="Make the fleets suspendable, and have claims avoid absent ones.")
+    ] = False,
+    outage: Annotated[
+        list[str] | None,
+        Option(metavar="KIND:FLEET:AT:SECONDS", help="Like --fault, with --suspension. Repeatable."),
+    ] = None,
     delay_ms: DelayMs = DEFAULT_DELAY_MS,
     round_trip_ms: RoundTripMs = 0,
     bucket_ms: BucketMs = 1000,
@@ -180,6 +189,7 @@ def run_gimlet(
         profile,
         sql_fraction,
         rides_per_vehicle,
+        suspension_timeout_seconds=SUSPENSION_TIMEOUT_SECONDS if suspension else 0.0,
     )
     load = Load(
         rate,
@@ -204,6 +214,7 @@ def run_gimlet(
         bucket_ms,
         json_file,
         has_random_pauses=random_pauses,
+        outages=[each for text in outage or () if (each := _parse_fault(text, delay_ms, load))],
     )
 
 
@@ -455,6 +466,7 @@ def _run_locally(
     json_file: Path | None,
     *,
     has_random_pauses: bool = False,
+    outages: Sequence[Fault] = (),
 ) -> None:
     from dejima.verification.bench.benchmarks import generate_directory
     from dejima.verification.bench.display import publish_report
@@ -473,6 +485,7 @@ def _run_locally(
         process_count=process_count,
         fault=fault,
         has_random_pauses=has_random_pauses,
+        outages=outages,
         bucket_seconds=bucket_ms / 1000,
         round_trip_ms=round_trip_ms,
     )

@@ -27,6 +27,8 @@ from dejima.verification.bench.parameters import (
 from dejima.verification.history.faults.kinds import FaultKind
 
 MAX_DURATION_SECONDS = 1e7
+SUSPENSION_TIMEOUT_SECONDS = 1.0
+"""Shorter than many of the random faults."""
 SMALL_GIMLET = GimletParameters(scale=0.001, app_count=2, dispatcher_count=2, fleet_count=4, sql_fraction=0.5)
 
 app = typer.Typer(no_args_is_help=True, help="Check the promises on real processes under faults.")
@@ -44,6 +46,9 @@ def run_faults(
         Option(help="Use the benchmark and the parameters of this directory, written by --generate-only."),
     ] = None,
     database: Annotated[DatabaseKind | None, Option(help="The members' databases.")] = None,
+    suspension: Annotated[
+        bool, Option("--suspension", help="Suspend a fleet of a Gimlet alliance after an outage of 1 s.")
+    ] = False,
     directory: OutputDirectory = None,
     json_file: JsonFile = None,
 ) -> None:
@@ -53,6 +58,12 @@ def run_faults(
 
     parameters = read_parameters(template) if template else SMALL_GIMLET
     parameters = msgspec.structs.replace(parameters, database=database or parameters.database)
+    if suspension and not isinstance(parameters, GimletParameters):
+        raise typer.BadParameter("--suspension requires a Gimlet alliance")
+    if suspension:
+        parameters = msgspec.structs.replace(
+            parameters, suspension_timeout_seconds=SUSPENSION_TIMEOUT_SECONDS
+        )
     load = Load(
         rate,
         duration_seconds=MAX_DURATION_SECONDS,

@@ -1,5 +1,6 @@
 """Applies the history checker to an alliance whose members share all of the table `item`."""
 
+import math
 import threading
 import time
 from collections import Counter, defaultdict
@@ -11,10 +12,18 @@ import httpx
 from msgspec.structs import replace
 
 from dejima.model.transactions import Status
-from dejima.verification.history.checks.promises import check_promises
+from dejima.verification.history.checks.promises import check_promises, count_evidence
 from dejima.verification.history.checksums import format_checksum_query
 from dejima.verification.history.peers import FeedReader, create_http_client
-from dejima.verification.history.records import FINAL_CLOCK, CounterColumn, Evidence, Increment, Read, Write
+from dejima.verification.history.records import (
+    FINAL_CLOCK,
+    CounterColumn,
+    Evidence,
+    Fault,
+    Increment,
+    Read,
+    Write,
+)
 from tests.support.clusters import TIMEOUT_SECONDS, wait_until
 
 COLUMNS = [CounterColumn("item", "item", "id", "value")]
@@ -27,8 +36,11 @@ REQUEST_INTERVAL_SECONDS = 0.02
 class ItemHistory:
     """The history of `cluster` since its start. Every write before the last check must use this class."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, suspendable_members=""):
         self._cluster = cluster
+        self._suspendable_members = suspendable_members
+        self.evidence_counts = {}
+        """Of the last check."""
         self._row_ids = count(1_000_000)
         self._writes = {}
         """The last outcome of each idempotency key."""
@@ -159,7 +171,9 @@ class ItemHistory:
         self._commits[peer] = commits + missing_commits + later_commits
 
     def _check_promises(self, members):
-        evidence = Evidence()
+        evidence = Evidence(suspendable_counters={name: {"item"} for name in self._suspendable_members})
+        for name in self._suspendable_members:
+            evidence.add_observation(Fault("kill", name, 0.0, math.inf))
         for write in self._writes.values():
             increments = [replace(entry, peers=entry.peers or members) for entry in write.increments]
             evidence.writes.append(replace(write, increments=increments))
@@ -168,4 +182,5 @@ class ItemHistory:
             for position, commit in enumerate(self._commits[peer], 1):
                 evidence.add_observation(replace(commit, peer=peer, position=position))
         violations = [f"{promise}: {message}" for promise, message in check_promises(evidence, members)]
+        self.evidence_counts = count_evidence(evidence)
         assert not violations, "\n".join(violations)

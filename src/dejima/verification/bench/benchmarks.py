@@ -44,7 +44,8 @@ from dejima.verification.bench.workload import (
     Workload,
     sample_operations,
 )
-from dejima.verification.history.records import CounterColumns, Increment
+from dejima.verification.history.files import read_observations
+from dejima.verification.history.records import CounterColumns, Fault, Increment
 
 MIN_BUSY_REQUEST_FRACTION = 0.035
 SAMPLE_REQUEST_COUNT = 20_000
@@ -156,12 +157,22 @@ def find_violations(
         writes, violations = _read_writes(histories)
         reader = ClusterReader(directory)
         if isinstance(parameters, GimletParameters):
-            violations += gimlet_checks.check_writes(parameters, reader, writes, region_index)
+            violations += gimlet_checks.check_writes(
+                parameters, reader, writes, region_index, _list_faulty_nodes(parameters, histories)
+            )
         else:
             violations += chain.check_writes(parameters, reader, writes)
         if participants:
             violations += participants.check_routes(histories)
         return violations + comparison.result().differences
+
+
+def _list_faulty_nodes(parameters: GimletParameters, histories: list[History]) -> set[str]:
+    """Return the nodes with a recorded fault, if claims avoid absent members."""
+    paths = (path for history in histories for path in history.sample_paths)
+    directories = {path.parent for path in paths} if parameters.suspension_timeout_seconds else set()
+    observations = (each for directory in directories for each in read_observations(directory))
+    return {each.member for each in observations if isinstance(each, Fault)}
 
 
 def _read_writes(histories: list[History]) -> tuple[list[Sample], list[str]]:

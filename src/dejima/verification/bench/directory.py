@@ -35,6 +35,7 @@ class AllianceBuilder:
     schemas: dict[str, str] = field(default_factory=dict)
     shares: dict[str, list[Document]] = field(default_factory=dict)
     databases: dict[str, DatabaseKind] = field(default_factory=dict)
+    suspension: Document = field(default_factory=dict)
 
     def add_peer(self, peer: str, schema_sql: str, witness_set: str = "default") -> None:
         """Add `peer`, and three witnesses if `witness_set` is new. Integers in `schema_sql` are BIGINT."""
@@ -68,6 +69,7 @@ class AllianceBuilder:
         alliance = {
             "name": self.name,
             "settings": self.settings,
+            **({"suspension": self.suspension} if self.suspension else {}),
             "witness_sets": self.witness_sets,
             "peers": self.peers,
             "groups": self.groups,

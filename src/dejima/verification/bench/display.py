@@ -10,6 +10,7 @@ from rich.table import Column, Table
 
 from dejima.frontends.monitor import PHASES as ORIGIN_PHASES
 from dejima.protocol.tracing import PHASES as ATTEMPT_PHASES
+from dejima.verification.bench.outages import describe_outages
 from dejima.verification.bench.parameters import BenchmarkError
 from dejima.verification.bench.pauses import RELATIONS
 from dejima.verification.bench.report import PERCENTILES, Report
@@ -76,6 +77,8 @@ def publish_report(report: Report, json_file: Path | None) -> None:
         console.print(_create_phase_table(impact))
     if "pauses" in report:
         console.print(_create_pause_table(report["pauses"]))
+    if "outages" in report:
+        console.print("\n".join(describe_outages(report["outages"])))
     if "setup_seconds" in report:
         console.print(f"setup: {report['setup_seconds']} s, verification: {report['report_seconds']} s")
     console.print(f"committed shared writes: {report['committed_per_second']}/s")

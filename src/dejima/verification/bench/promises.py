@@ -9,12 +9,14 @@ from pathlib import Path
 
 from dejima.model.transactions import Status
 from dejima.tools.manifest import read_manifest
+from dejima.tools.suspension import wait_for_resumptions
 from dejima.verification.bench import unmanaged_notes
 from dejima.verification.bench.benchmarks import find_violations, list_counter_columns, list_increments
+from dejima.verification.bench.gimlet.counters import list_suspendable_counters
 from dejima.verification.bench.gimlet.participants import read_participants
 from dejima.verification.bench.history import History, format_clock_name
 from dejima.verification.bench.load import run_shards
-from dejima.verification.bench.parameters import Load, Parameters, read_parameters
+from dejima.verification.bench.parameters import GimletParameters, Load, Parameters, read_parameters
 from dejima.verification.bench.regions import read_histories, read_roaming_histories
 from dejima.verification.bench.report import Report, summarize_violations
 from dejima.verification.bench.runs import create_cluster, list_shards, start_all_nodes
@@ -24,13 +26,15 @@ from dejima.verification.history.checks.availability import check_shared_writes
 from dejima.verification.history.checks.promises import check_promises, compute_boundary_order, count_evidence
 from dejima.verification.history.faults.diagnosis import diagnose_delay, diagnose_failure
 from dejima.verification.history.faults.kinds import FaultKind
-from dejima.verification.history.faults.schedule import run_random_rounds
+from dejima.verification.history.faults.schedule import RECOVERY_TIMEOUT_SECONDS, run_random_rounds
 from dejima.verification.history.files import open_recorder, read_observations
 from dejima.verification.history.markers import scan_nodes
 from dejima.verification.history.peers import record_final_state
 from dejima.verification.history.records import WARNING, Evidence, HistoryError, Write
 
 MAX_TRAILING_REFUSAL_COUNT = 20
+MAX_RESUMPTION_DELAY_SECONDS = 3.0
+"""Repeated suspensions lengthen the delay of a resumption, which an operator can then skip."""
 
 
 def check_histories(
@@ -48,6 +52,8 @@ def check_histories(
     for observations in (*map(read_observations, history_directories), scan_nodes(directory)):
         for observation in observations:
             evidence.add_observation(observation)
+    if isinstance(parameters, GimletParameters):
+        evidence.suspendable_counters = list_suspendable_counters(parameters)
     manifest = read_manifest(directory)
     nodes = {*manifest.nodes, *list_counter_columns(parameters)}
     if unknown_nodes := sorted(evidence.faults.keys() - nodes):
@@ -138,8 +144,17 @@ def run_random_faults(
             diagnose_failure(cluster),
         ):
             log_step = partial(_log_step, running_load.start_time)
-            for faults in run_random_rounds(cluster, load.seed, fault_count, required_kind, record, log_step):
+            members = (
+                list_suspendable_counters(parameters) if isinstance(parameters, GimletParameters) else {}
+            )
+            for faults in run_random_rounds(
+                cluster, load.seed, fault_count, required_kind, record, log_step, members
+            ):
                 log_step("every node is ready")
+                if members:
+                    wait_for_resumptions(
+                        cluster.directory, RECOVERY_TIMEOUT_SECONDS, MAX_RESUMPTION_DELAY_SECONDS
+                    )
                 with diagnose_delay(cluster):
                     running_load.wait_for_progress()
                 fault_counts.update(kind.value for kind, _ in faults)

@@ -5,7 +5,7 @@ import multiprocessing
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -21,10 +21,12 @@ from dejima.verification.bench.gimlet.participants import read_participants
 from dejima.verification.bench.history import read_history
 from dejima.verification.bench.link_delay import count_proxy_processes, summarize_proxy
 from dejima.verification.bench.load import run_shards
+from dejima.verification.bench.outages import inject_outages, summarize_outages
 from dejima.verification.bench.parameters import (
     BenchmarkError,
     Fault,
     FaultWindow,
+    GimletParameters,
     Load,
     Parameters,
     read_parameters,
@@ -62,6 +64,7 @@ def run_benchmark(
     process_count: int = 0,
     fault: Fault | None = None,
     has_random_pauses: bool = False,
+    outages: Sequence[Fault] = (),
     bucket_seconds: float = 1.0,
     round_trip_ms: float = 0.0,
 ) -> Report:
@@ -71,19 +74,28 @@ def run_benchmark(
         raise BenchmarkError(
             f"--random-pauses requires --duration {2 * INTERVAL_SECONDS} or more, and no --fault"
         )
+    timeout_seconds = parameters.suspension_timeout_seconds if isinstance(parameters, GimletParameters) else 0
+    if timeout_seconds and fault:
+        outages, fault = [*outages, fault], None
+    if outages and (has_random_pauses or not timeout_seconds):
+        raise BenchmarkError("--outage requires --suspension, and no --random-pauses")
+    faults = [fault] if fault else outages
     setup_time = time.monotonic()
     with create_cluster(parameters, directory) as cluster:
-        if fault is not None:
-            _validate_fault(cluster, fault)
+        for each in faults:
+            _validate_fault(cluster, each)
             load = replace(load, has_faults=True)
         if round_trip_ms:
             cluster.insert_proxy(cluster.linked_nodes, round_trip_ms, count_proxy_processes(load))
-        elif fault is not None and fault.kind in LINK_KINDS:
-            cluster.insert_proxy([fault.node])
+        elif proxied_nodes := {each.node for each in faults if each.kind in LINK_KINDS}:
+            cluster.insert_proxy(proxied_nodes)
         start_all_nodes(cluster)
         measurements: Report = {"setup_seconds": round(time.monotonic() - setup_time, 1)}
         print(f"Running for {load.warmup_seconds:g} + {load.duration_seconds:g} s", file=sys.stderr)
-        measurements |= _apply_load(cluster, load, process_count, fault, has_random_pauses)
+        if outages:
+            measurements |= _apply_outages(cluster, load, process_count, outages, timeout_seconds)
+        else:
+            measurements |= _apply_load(cluster, load, process_count, fault, has_random_pauses)
         if round_trip_ms and cluster.proxy:
             measurements["proxy"] = summarize_proxy(cluster.proxy.fetch_statistics(), round_trip_ms)
         print("Verifying", file=sys.stderr)
@@ -165,6 +177,15 @@ def _validate_fault(cluster: LocalCluster, fault: Fault) -> None:
     for voter in fault.voters:
         if voter not in cluster.manifest.peers:
             raise BenchmarkError(f"fault voter {voter!r} is not one of {', '.join(cluster.manifest.peers)}")
+
+
+def _apply_outages(
+    cluster: LocalCluster, load: Load, process_count: int, outages: Sequence[Fault], timeout_seconds: float
+) -> Report:
+    directory = cluster.directory
+    with run_shards(directory, directory / "history", load, list_shards(load, process_count)) as running_load:
+        log = inject_outages(cluster, outages, running_load.start_time + load.warmup_seconds)
+    return {"outages": summarize_outages(read_history(directory / "history"), log, timeout_seconds)}
 
 
 def _apply_load(

@@ -148,6 +148,8 @@ class Evidence:
     reads: defaultdict[str, list[Read]] = field(default_factory=lambda: defaultdict(list))
     scans: list[MarkerScan] = field(default_factory=list)
     faults: defaultdict[str, list[Fault]] = field(default_factory=lambda: defaultdict(list))
+    suspendable_counters: dict[str, set[str]] = field(default_factory=dict)
+    """By peer, the names of the counters whose writes it may miss while it is suspended."""
 
     def add_observation(self, observation: Observation) -> None:
         if isinstance(observation, Commit):

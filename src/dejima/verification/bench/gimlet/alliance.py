@@ -33,6 +33,7 @@ PRODUCTION_TABLES = TABLES | {
 }
 ORDERED_CLAIM = "ORDER BY free_since, vehicle_id LIMIT 1 FOR UPDATE"
 UNORDERED_CLAIM = "LIMIT 1 FOR UPDATE SKIP LOCKED"
+PRESENCE_FILTER = " AND 'fleet_' || {} NOT IN (SELECT name FROM dejima_absent_member)"
 TRIGGERS_SQL = """\
 CREATE TRIGGER set_updated_at BEFORE UPDATE ON {0} FOR EACH ROW EXECUTE FUNCTION set_updated_at();
 CREATE TRIGGER write_audit_log AFTER INSERT OR UPDATE ON {0} FOR EACH ROW EXECUTE FUNCTION write_audit_log();
@@ -58,6 +59,13 @@ def write_alliance(parameters: GimletParameters, directory: Path) -> None:
         generator.add_ride_groups()
         generator.add_hot_rows()
         generator.add_tariff_group()
+    if parameters.suspension_timeout_seconds:
+        builder.suspension = {
+            "controller": "dispatcher_1",
+            "timeout_seconds": parameters.suspension_timeout_seconds,
+        }
+        for generator in generators:
+            generator.make_fleets_suspendable()
     builder.write_directory(directory)
 
 
@@ -89,6 +97,10 @@ class _RegionGenerator:
             "zone_message": templates.ZONE_MESSAGE,
             "capacity_message": templates.CAPACITY_MESSAGE,
         }
+        for name, column in ("vehicle_filter", "fleet_id"), ("partner_filter", "fleet.partner_id"):
+            self.variables[name] = (
+                PRESENCE_FILTER.format(column) if parameters.suspension_timeout_seconds else ""
+            )
 
     def add_peers(self) -> None:
         region = self.region
@@ -127,6 +139,13 @@ class _RegionGenerator:
         for member in (*self.region.apps, *self.region.fleets):
             rules = load_schema(member.schema)["shares"]["tariff"]
             self.builder.add_share(member.name, group, "tariff", TABLES["tariff"], rules)
+
+    def make_fleets_suspendable(self) -> None:
+        fleets = {fleet.name for fleet in self.region.fleets}
+        for group in self.builder.groups.values():
+            members = [member for member in group["members"] if member in fleets]
+            for table in group["tables"].keys() & {"tariff", "terminal"} if members else ():
+                group["tables"][table] = group["tables"][table] | {"suspendable": members}
 
     def _add_peer(self, member: Member, fleets: list[Fleet]) -> None:
         """Add `member`, whose initial rows derive from the vehicles of `fleets`."""

@@ -6,7 +6,7 @@ The checks read one copy of each shared row. Comparing the copies is a separate 
 import math
 from bisect import bisect, insort
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from itertools import pairwise
 
 from dejima.model.transactions import Status
@@ -46,7 +46,11 @@ Assignment = list[Sample]
 
 
 def check_writes(
-    parameters: GimletParameters, reader: ClusterReader, writes: list[Sample], region_index: int | None
+    parameters: GimletParameters,
+    reader: ClusterReader,
+    writes: list[Sample],
+    region_index: int | None,
+    faulty_nodes: Collection[str] = (),
 ) -> Iterator[str]:
     regions = create_regions(parameters, region_index)
     steps = [write for write in select_committed(writes) if "ride" in write.parameters]
@@ -55,9 +59,12 @@ def check_writes(
     if is_production:
         yield from check_exclusive_claims([steps for steps in assignments if steps[0].kind == "book"])
         yield from check_breaks(assignments)
+        skipped_ids = _list_skipped_vehicles(
+            regions, faulty_nodes if parameters.suspension_timeout_seconds else ()
+        )
         for dispatcher in (member for region in regions for member in region.dispatchers):
             if has_ordered_claims(dispatcher):
-                yield from check_claim_order(dispatcher, reader, steps)
+                yield from check_claim_order(dispatcher, reader, steps, skipped_ids)
     else:
         yield from check_exclusive_claims(assignments)
     yield from _check_rides(regions, reader, assignments, get_min_new_ride_id(parameters))
@@ -77,6 +84,17 @@ def check_writes(
             yield from _check_totals(
                 reader, member.name, query, streams["local", member.name], "private balance"
             )
+
+
+def _list_skipped_vehicles(regions: list[Region], faulty_nodes: Collection[str]) -> set[int]:
+    """A fault of a dispatcher's own links can make each of its fleets absent there."""
+    return {
+        vehicle_id
+        for region in regions
+        for fleet in region.fleets
+        if any(member.name in faulty_nodes for member in (fleet, *fleet.dispatchers))
+        for vehicle_id in fleet.vehicle_ids
+    }
 
 
 def check_exclusive_claims(assignments: list[Assignment]) -> Iterator[str]:

@@ -11,7 +11,7 @@ that precedes its own is certainly free. Times are compared only within one shar
 import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from itertools import groupby
 from operator import attrgetter
 from typing import NamedTuple
@@ -56,10 +56,19 @@ class FreePeriod(NamedTuple):
     """The write that took the vehicle, or None if it is still free."""
 
 
-def check_claim_order(dispatcher: Member, reader: ClusterReader, commits: list[Sample]) -> Iterator[str]:
-    """`commits` are the committed steps of all rides and breaks, in the order of the history."""
+def check_claim_order(
+    dispatcher: Member, reader: ClusterReader, commits: list[Sample], skipped_vehicle_ids: Container[int] = ()
+) -> Iterator[str]:
+    """`commits` are the committed steps of all rides and breaks, in the order of the history.
+
+    Claims may pass over `skipped_vehicle_ids`, whose fleets were absent at some time.
+    """
     final_states, changes = (
-        [VehicleState(*row) for row in reader.read_rows(dispatcher.name, query).values()]
+        [
+            VehicleState(*row)
+            for row in reader.read_rows(dispatcher.name, query).values()
+            if row[0] not in skipped_vehicle_ids
+        ]
         for query in (_FINAL_QUERY, _AUDIT_QUERY)
     )
     for message in check_vehicle_states(dispatcher.number, final_states, changes, commits):

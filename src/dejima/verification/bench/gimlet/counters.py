@@ -33,6 +33,11 @@ def list_counter_columns(parameters: GimletParameters, region_index: int | None 
     }
 
 
+def list_suspendable_counters(parameters: GimletParameters) -> dict[str, set[str]]:
+    fleets = (fleet for region in create_regions(parameters) for fleet in region.fleets)
+    return {fleet.name: {"tariff", "terminal"} for fleet in fleets if parameters.suspension_timeout_seconds}
+
+
 def list_increments(write: Sample, route: Route) -> Iterator[Increment]:
     parameters = write.parameters
     locked_value = write.returned[0] if write.returned else None

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterator
 
 from dejima.model.transactions import Status
 from dejima.verification.history.checks.availability import check_local_writes
+from dejima.verification.history.checks.catch_ups import CatchUps
 from dejima.verification.history.checks.effects import check_effects
 from dejima.verification.history.checks.order import Predecessors, check_global_order, reduce_orders
 from dejima.verification.history.checks.reads import check_reads
@@ -32,11 +33,14 @@ def check_promises(
             if (first := by_position.setdefault(commit.position, commit)) != commit:
                 yield Violation("P1", f"{peer} showed both {first} and {commit}")
         commits = _list_commits(peer, by_position)
-        yield from check_effects(peer, commits, writes_by_peer[peer], committed_ids)
+        catch_ups = CatchUps(peer, commits, writes_by_peer[peer], evidence)
+        yield from catch_ups.check_commits()
+        yield from check_effects(peer, catch_ups.other_commits, catch_ups.other_writes, committed_ids)
         yield from check_reads(
             peer, commits, writes_by_peer[peer], evidence.reads[peer], evidence.faults.get(peer, [])
         )
         orders[peer] = _list_commit_ids(commits)
+        orders |= catch_ups.orders
     yield from check_global_order(orders)
     yield from _check_markers(evidence, all_peers or peers)
 
@@ -51,7 +55,7 @@ def count_evidence(evidence: Evidence) -> dict[str, int]:
     """Return how much the checks had to work with: one that had nothing proves nothing."""
     reads = [read for peer_reads in evidence.reads.values() for read in peer_reads]
     committed_count = sum(write.status is Status.COMMITTED for write in evidence.writes)
-    return {
+    counts = {
         "committed_writes": committed_count,
         "interactive_writes": sum(write.is_interactive for write in evidence.writes),
         "interactive_reads": sum(read.is_interactive for read in reads),
@@ -62,6 +66,17 @@ def count_evidence(evidence: Evidence) -> dict[str, int]:
         "scanned_nodes": len({scan.node for scan in evidence.scans}),
         "members_with_markers": len({scan.node for scan in evidence.scans if scan.node in scan.locations}),
     }
+    if evidence.suspendable_counters:
+        counts["missed_writes"] = sum(
+            _count_missed_writes(evidence, peer) for peer in evidence.suspendable_counters
+        )
+    return counts
+
+
+def _count_missed_writes(evidence: Evidence, peer: str) -> int:
+    applied_ids = {"", *(commit.commit_id for commit in evidence.commits.get(peer, ()))}
+    writes = (write for write in evidence.writes if write.status is Status.COMMITTED and peer in write.peers)
+    return sum(write.commit_id not in applied_ids for write in writes) if peer in evidence.commits else 0
 
 
 def _identify_interactive_commits(evidence: Evidence) -> None:

@@ -14,6 +14,7 @@ from dejima.verification.history.faults.kinds import (
     DATA_LOSS_KINDS,
     LINK_KINDS,
     MULTI_NODE_KINDS,
+    PARTITION_KINDS,
     WORKER_KINDS,
     FaultKind,
 )
@@ -25,7 +26,10 @@ MAX_OVERLAPPING_FAULT_COUNT = 4
 STEP_SECONDS = (0.01, 0.1, 0.5, 1.5)
 """Upper bounds of the delay after a step. They lie on both sides of the failure detector's timeouts."""
 RECOVERY_TIMEOUT_SECONDS = 60.0
+OUTAGE_KINDS = (FaultKind.KILL, FaultKind.PAUSE, FaultKind.OLD_DISK, *PARTITION_KINDS)
 ROUNDS_PER_SCAN = 10
+OUTAGE_SECONDS = (1.0, 4.0)
+"""The range of the time for which a suspendable member has its round's only fault."""
 
 Round = list[tuple[FaultKind, str]]
 
@@ -35,7 +39,9 @@ def draw_round(
     random: Random,
     required_kind: FaultKind | None = None,
     worker_peers: Collection[str] = (),
+    suspendable_members: Collection[str] = (),
 ) -> Round:
+    """The round begins with a fault of one of `suspendable_members`, if `required_kind` allows that."""
     targets = {kind: list_targets(kind, manifest) for kind in FaultKind}
     targets |= {kind: list(worker_peers) for kind in WORKER_KINDS}
     if not worker_peers:
@@ -43,10 +49,13 @@ def draw_round(
     if required_kind is not FaultKind.PAUSE_WORKER:
         del targets[FaultKind.PAUSE_WORKER]
     faults: Round = []
+    if required_kind is not None and not targets.get(required_kind):
+        raise HistoryError(f"no node of this alliance can have a fault of kind={required_kind}")
+    if suspendable_members:
+        required_kind = required_kind or random.choice(OUTAGE_KINDS)
     if required_kind is not None:
-        if not targets.get(required_kind):
-            raise HistoryError(f"no node of this alliance can have a fault of kind={required_kind}")
-        faults.append((required_kind, random.choice(targets[required_kind])))
+        members = [node for node in targets[required_kind] if node in suspendable_members]
+        faults.append((required_kind, random.choice(members or targets[required_kind])))
     fault_count = random.randint(1, MAX_OVERLAPPING_FAULT_COUNT)
     roles = [nodes for nodes in (manifest.peers, manifest.peers, manifest.witnesses, manifest.nodes) if nodes]
     while len(faults) < fault_count:
@@ -73,6 +82,7 @@ def run_random_rounds(
     required_kind: FaultKind | None,
     record: Recorder,
     log_step: Callable[[str], object],
+    suspendable_members: Collection[str] = (),
 ) -> Iterator[Round]:
     """Inject `fault_count` faults, and yield each round once every node is ready again.
 
@@ -83,11 +93,12 @@ def run_random_rounds(
     for node in cluster.linked_nodes:
         injector.save_disks(node)
     round_count, worker_peers = 0, cluster.list_worker_peers()
-    while faults := draw_round(cluster.manifest, random, required_kind, worker_peers)[:fault_count]:
+    arguments = required_kind, worker_peers, suspendable_members
+    while faults := draw_round(cluster.manifest, random, *arguments)[:fault_count]:
         start_time, copied_node = time.time(), random.choice(cluster.linked_nodes)
         injector.save_disks(copied_node)
         record(Fault(FaultKind.PAUSE, copied_node, start_time, time.time()))
-        _run_round(injector, faults, random, log_step)
+        _run_round(injector, faults, random, log_step, has_outage=bool(suspendable_members))
         wait_until_ready(cluster.directory, timeout_seconds=RECOVERY_TIMEOUT_SECONDS)
         yield faults
         for kind, node in faults:
@@ -101,7 +112,12 @@ def run_random_rounds(
 
 
 def _run_round(
-    injector: FaultInjector, faults: Round, random: Random, log_step: Callable[[str], object]
+    injector: FaultInjector,
+    faults: Round,
+    random: Random,
+    log_step: Callable[[str], object],
+    *,
+    has_outage: bool,
 ) -> None:
     repairs = []
     for kind, node in faults:
@@ -109,6 +125,8 @@ def _run_round(
         repair = ExitStack()
         repair.enter_context(injector.inject_fault(kind, node))
         repairs.append((f"repair {kind} {node}", repair))
+        if has_outage and len(repairs) == 1:
+            time.sleep(random.uniform(*OUTAGE_SECONDS))
         time.sleep(random.uniform(0, random.choice(STEP_SECONDS)))
     random.shuffle(repairs)
     for description, repair in repairs:
