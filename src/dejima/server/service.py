@@ -1,9 +1,10 @@
 """The `PeerService` of a real process."""
 
 import asyncio
+import logging
 import re
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from time import monotonic, time
 from typing import TYPE_CHECKING, TypeVar, TypeVarTuple, cast
 
@@ -24,6 +25,7 @@ from dejima.protocol.clock import TICK_SECONDS
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
 from dejima.protocol.membership.installation import STALE_READ_CAUSE, InstallationRequest
 from dejima.protocol.membership.plan import Files
+from dejima.protocol.membership.suspension.state import is_suspension
 from dejima.protocol.messages import Stage
 from dejima.protocol.peer import Peer
 from dejima.runtime.driver import Driver
@@ -44,6 +46,15 @@ REOPEN_POLL_SECONDS = 0.01
 
 _Arguments = TypeVarTuple("_Arguments")
 _Result = TypeVar("_Result")
+
+logger = logging.getLogger(__name__)
+
+
+def _log_epochs(epochs: Mapping[str, int]) -> None:
+    for member, epoch in epochs.items():
+        logger.info(
+            "member_suspended" if is_suspension(epoch) else "member_resumed", extra={"member": member}
+        )
 
 
 class RunningPeer:
@@ -75,6 +86,7 @@ class RunningPeer:
         if peer.position == history.upgrade_position:
             peer.reconfiguration.mark_copies_as_partial()
         peer.reconfiguration.listeners.append(self._handle_reconfiguration)
+        peer.reconfiguration.suspensions.epochs.listeners.append(_log_epochs)
         peer.reconfiguration.find_read_refusal = self.find_read_refusal
         self.partial_copy_pattern = self._compile_partial_copy_pattern()
 
