@@ -15,7 +15,7 @@ complete trials must therefore ask a `SpanIndex` as well.
 import math
 from array import array
 from bisect import bisect_left
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
@@ -32,6 +32,8 @@ HAS_SPANS: LockKey = (SPAN,)
 """A lock set that has a span also has this key, with the mode 0."""
 
 _MIN_PACKED_KEY_COUNT = 32
+_MAX_READ_BOX_COUNT = 64
+"""Each write of the table is compared with all of them."""
 _RANK_KEY_SUFFIX = " ranks"
 
 _encode_key = msgpack.Encoder().encode
@@ -61,13 +63,25 @@ def list_box_intervals(box: LockKey) -> list[tuple[int, Any, Any]]:
     return msgpack.decode(box[4], type=list[tuple[int, Any, Any]])
 
 
-def replace_boxes(locks: LockSet) -> LockSet:
-    """Return a set without the marker `HAS_SPANS`, in which the key of its table stands for each box."""
+def merge_read_boxes(locks: LockSet) -> None:
+    """Replace the boxes that read one table with an unbounded one if they are many, as a trigger's are."""
+    boxes = [key for key, mode in locks.items() if mode & READ and is_box(key)]
+    counts = Counter(box[1] for box in boxes)
+    for box in boxes:
+        if counts[box[1]] > _MAX_READ_BOX_COUNT:
+            mode, unbounded = locks.pop(box), create_box(box[1], ())
+            locks[unbounded] = mode | locks.get(unbounded, 0)
+
+
+def replace_boxes(locks: LockSet) -> LockSet | None:
+    """Return a set in which its table's key stands for each box, or None if it has other spans."""
     replaced: LockSet = {}
     for key, mode in locks.items():
-        if key != HAS_SPANS:
-            name = (key[1].rpartition("(")[0],) if is_box(key) else key
+        if key[0] != SPAN or is_box(key):
+            name = (key[1].rpartition("(")[0],) if key[0] == SPAN else key
             replaced[name] = mode | replaced.get(name, 0)
+        elif key != HAS_SPANS:
+            return None
     return replaced
 
 

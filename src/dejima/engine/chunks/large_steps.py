@@ -40,7 +40,10 @@ class ConflictDetector:
 
     def add_locks(self, locks: LockSet) -> bool:
         """Return False if `locks` conflict with the previous set, which is how most conflicts show."""
-        locks = replace_boxes(locks) if HAS_SPANS in locks else locks
+        if HAS_SPANS in locks:
+            if (keys := replace_boxes(locks)) is None:
+                return False  # A packed set has no keys to compare.
+            locks = keys
         previous, self._previous, hashes = self._previous, locks, self._hashes
         self.key_count += len(locks)
         for key_hash, mode in zip(map(hash, locks), locks.values(), strict=True):

@@ -8,7 +8,7 @@ from collections import Counter
 from operator import itemgetter
 
 from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
-from dejima.model.spans import HAS_SPANS, SPAN, pack_locks
+from dejima.model.spans import HAS_SPANS, SPAN, merge_read_boxes, pack_locks
 
 MAX_LOCK_COUNT = 10_000
 
@@ -28,6 +28,8 @@ class LockEscalator:
 
     def add_intention_locks(self, locks: LockSet) -> None:
         """Call this once `locks` is complete."""
+        if HAS_SPANS in locks:
+            merge_read_boxes(locks)
         if READ in locks.values():
             for key, mode in list(locks.items()):
                 if mode == READ:

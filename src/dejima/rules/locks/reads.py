@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, NoReturn
 import msgspec
 
 from dejima.model.changes import READ, WRITE, LockKey, LockSet
-from dejima.model.spans import HAS_SPANS, create_box
+from dejima.model.spans import HAS_SPANS, create_box, pack_locks
 from dejima.rules.locks.constraints import Access, Bound, Constant, Lookup, Parameter
 from dejima.rules.locks.ranges import list_intervals
 from dejima.sql.dialect import Dialect
@@ -24,6 +24,8 @@ MAX_LOOKUP_COUNT = 64
 """A lookup with more keys or rows than this is abandoned for a table lock."""
 MAX_KEY_COUNT = 1024
 """An access whose lists of values have more combinations than this, and than the longest, locks the table."""
+MAX_LIST_LENGTH = 100_000
+"""The keys of a longer list would take a noticeable time to compute, so it locks the table too."""
 MAX_BOX_COUNT = 16
 """An access with more keys than this locks them whole, whatever its ranges."""
 
@@ -140,8 +142,10 @@ class ReadPlan:
         assert access.prefix
         try:
             components = [[access.prefix.name], *self._encode_bounds(access, parameters, source)]
-            max_count = max(MAX_KEY_COUNT, *map(len, components))
+            max_count = min(max(MAX_KEY_COUNT, *map(len, components)), MAX_LIST_LENGTH)
             added = [(key, access.mode) for key in _combine_values(components, max_count)]
+            if len(added) > MAX_KEY_COUNT:
+                added = [*pack_locks(dict(added)).items(), ((access.table.name, None), READ)]
         except UnboundedReadError:
             added = _list_constant_locks(replace(access, prefix=None))
         for key, mode in added:
