@@ -273,14 +273,7 @@ class PeerAssembly(AttemptHost):
         )
         attempts, delivery, participant = self._attempts, self._delivery, self._participant
         router = AttemptRouter(
-            roster,
-            self._estimator,
-            fencing,
-            self._groups,
-            attempts,
-            participant,
-            delivery,
-            self._router.queues,
+            roster, self._estimator, fencing, self._groups, attempts, participant, delivery
         )
         self._request_server = RequestServer(
             roster,
@@ -292,7 +285,6 @@ class PeerAssembly(AttemptHost):
             self._locks,
             self._history,
             self._runner,
-            self._hot_keys,
             attempts,
             delivery,
             router,

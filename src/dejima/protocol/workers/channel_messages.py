@@ -21,6 +21,9 @@ SEQUENCER_INDEX = 0
 """The key of a worker's batch in `Effects.channel_batches`. The indexes of workers begin at 1."""
 HANDOVER_SHIFT = 24
 """An owner counts its votes from `handover_count << HANDOVER_SHIFT`, so they replace an earlier one's."""
+MAX_DEFERRAL_SECONDS = 0.02
+"""A message for which nothing waits goes with the next batch, or after this time. That saves a wake-up."""
+EXPEDITE_SECONDS = 1.0
 
 
 class _Message(Struct, array_like=True, gc=False):
@@ -56,8 +59,8 @@ class Lock(_Message, tag=3):
     """The predecessors whose apply does not make the trial stale."""
     needs_number: bool
     """The worker coordinates the attempt, and publishes it if the trial is valid."""
-    may_move: bool
-    """`Redirect` may answer a conflict."""
+    is_claim: bool
+    """The attempt belongs to a range of the worker, so no `Redirect` answers a conflict."""
 
 
 class Pin(_Message, tag=4):
@@ -123,6 +126,10 @@ class MemberNeeded(_Message, tag=13):
     report: AbsenceReport
 
 
+class Expedite(_Message, tag=14):
+    """An attempt waits for another of the same worker, so for a while no outcome may wait for a batch."""
+
+
 Request = (
     Forwarded
     | Open
@@ -137,6 +144,7 @@ Request = (
     | Probe
     | LateMessage
     | MemberNeeded
+    | Expedite
 )
 
 

@@ -12,7 +12,6 @@ from dejima.protocol.consensus.consensus import Consensus
 from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.consensus.logged_delivery import LoggedDelivery
 from dejima.protocol.consensus.witness_messages import CommitRecord
-from dejima.protocol.contention.hot_keys import HotKeys
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.membership.roster import Roster
@@ -43,7 +42,6 @@ class RequestServer:
     _locks: LockTable
     _history: CommitHistory
     _runner: TrialRunner
-    _hot_keys: HotKeys
     _attempts: LoggedAttemptTable
     _delivery: LoggedDelivery
     _router: AttemptRouter
@@ -68,6 +66,8 @@ class RequestServer:
             self._handle_open(link, request)
         elif type(request) is channel.Unpin:
             self._release_latches(link, request.handle)
+        elif type(request) is channel.Expedite:
+            link.expedite_notices(self._clock.now)
         elif (attempt := link.attempts.get(request.handle)) is not None and not attempt.is_decided:
             self._attempt_handlers[type(request)](link, attempt, request)
 
@@ -113,7 +113,7 @@ class RequestServer:
         header = request.header
         attempt_id = (header.coordinator, header.number)
         if attempt_id in self._attempts.participations:
-            link.notices.append(channel.Redirect(request.handle))
+            link.send_notice(channel.Redirect(request.handle))
         elif header.coordinator == self._roster.name or (
             self._router.may_delegate(header) and attempt_id not in self._attempts.finished
         ):
@@ -124,7 +124,7 @@ class RequestServer:
                 attempt.trace.enter_phase("trial")
         else:
             self._router.set_target(attempt_id, None, max(request.handover_count, ASSIGNED_HANDOVER_COUNT))
-            link.notices.append(channel.Redirect(request.handle))
+            link.send_notice(channel.Redirect(request.handle))
 
     def _may_move(self, attempt: RemoteAttempt) -> bool:
         """Return whether the worker has all inputs of `attempt`, and has sent no result of them."""
@@ -179,23 +179,26 @@ class RequestServer:
         """The rules are those of `TrialRunner.lock_trial`. The worker has resolved its own conflicts."""
         if self._needs_all_trials():
             return self._recall_attempt(attempt)
+        attempt.is_claim = request.is_claim
         skipped_locks = filter(None, map(link.applied_locks.get, request.skipped_handles))
         is_stale = self._history.is_stale(
             request.locks, request.snapshot_position, attempt.held_locks, skipped_locks
         )
         verdict = channel.Verdict(attempt.handle, Validity.VALID)
         if not self._locks.acquire(attempt, request.locks, link):
-            if request.may_move and self._move_to_blocker(link, attempt):
+            if not request.is_claim and self._move_to_blocker(link, attempt):
                 return
             verdict.validity = Validity.BLOCKED
             self._runner.start_evaluation(attempt, self._wait_for_locks(link, attempt), is_urgent=True)
         elif is_stale:
             verdict.validity = Validity.STALE
         else:
-            self._accept_trial(attempt, request)
+            attempt.is_validated = True
+            if attempt.trace:
+                attempt.trace.enter_phase("members")
             if request.needs_number:
                 verdict.number = self._publish_attempt(link, attempt)
-        link.notices.append(verdict)
+        link.send_notice(verdict)
 
     def _move_to_blocker(self, link: WorkerLink, attempt: RemoteAttempt) -> bool:
         """Return whether `attempt` has left for the one process in which it can follow all that block it."""
@@ -210,14 +213,7 @@ class RequestServer:
     def _wait_for_locks(self, link: WorkerLink, attempt: RemoteAttempt) -> Evaluation[None]:
         while attempt.blockers:
             yield Wait.RESUME
-        link.notices.append(channel.Woken(attempt.handle))
-
-    def _accept_trial(self, attempt: RemoteAttempt, request: channel.Lock) -> None:
-        attempt.is_validated, batch = True, attempt.header.batch
-        if batch is not None and batch.is_contended:
-            self._hot_keys.record_conflict(request.locks, batch.host)
-        if attempt.trace:
-            attempt.trace.enter_phase("members")
+        link.send_notice(channel.Woken(attempt.handle))
 
     def _publish_attempt(self, link: WorkerLink, attempt: RemoteAttempt) -> int:
         """Return a number that leads the votes to the worker. From now on, each `Trim` retains it."""
@@ -232,7 +228,7 @@ class RequestServer:
             link.pinned_latches[attempt.handle] = latches = [attempts[each].latch for each in handles]
             for latch in latches:
                 latch.trial_count += 1
-        link.notices.append(channel.Pinned(attempt.handle, closed_handles))
+        link.send_notice(channel.Pinned(attempt.handle, closed_handles))
 
     def _release_latches(self, link: WorkerLink, handle: int) -> None:
         for latch in link.pinned_latches.pop(handle, ()):
@@ -252,7 +248,7 @@ class RequestServer:
         if is_own_delay:
             self._links.record_own_vote(self._clock.now - attempt.start_time)
         if attempt.link is not None and not self._fencing.fence_reason:
-            attempt.link.notices.append(channel.Durable(attempt.handle, record.revision, record.proposal))
+            attempt.link.send_notice(channel.Durable(attempt.handle, record.revision, record.proposal))
 
     def _handle_proposal(self, link: WorkerLink, attempt: RemoteAttempt, request: channel.Propose) -> None:
         if attempt.trace:

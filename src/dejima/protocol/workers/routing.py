@@ -1,6 +1,6 @@
 """Selects the process that evaluates an attempt, and passes the attempt's messages on to it."""
 
-from collections.abc import Callable, Container
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -37,8 +37,6 @@ class AttemptRouter:
     _attempts: AttemptTable
     _participant: Participant
     _delivery: Delivery
-    _turn_hosts: Container[str]
-    """The hosts of the queues in which this peer's own writes take turns."""
 
     def __post_init__(self) -> None:
         self.slot_owners: list[WorkerLink] = []
@@ -63,13 +61,12 @@ class AttemptRouter:
 
     def may_delegate(self, header: Header) -> bool:
         """Return whether a worker may begin another peer's attempt with `header` now."""
-        roster, batch = self._roster, header.batch
+        roster = self._roster
         return (
             bool(self.slot_owners)
             and roster.alliance.peers.get(header.coordinator) in self._fencing.enlisted_sets
             and header.protocol_level <= roster.protocol_level
-            and not slots.has_own_write(header, roster.name)
-            and not (batch is not None and batch.host in self._turn_hosts)
+            and not slots.needs_main_process(header, roster.name)
             and not (self._retained_writes and get_write_id(header) in self._retained_writes)
         )
 
@@ -88,7 +85,7 @@ class AttemptRouter:
             return self._route_first_delta(sender, attempt_id, delta)
         if type(participation) is RemoteAttempt and participation.link and not participation.is_decided:
             self._groups.get_common_group(delta.group, sender)
-            participation.link.notices.append(Assigned(sender, delta, participation.handover_count))
+            participation.link.send_notice(Assigned(sender, delta, participation.handover_count))
         else:
             self._participant.handle_delta(sender, delta)
 
@@ -103,7 +100,7 @@ class AttemptRouter:
                 link = self.slot_owners[slots.select_evaluation_slot(delta, self._estimator)]
                 self.set_target(attempt_id, link, handover_count := ASSIGNED_HANDOVER_COUNT)
             if link is not None and link.is_open:
-                return link.notices.append(Assigned(sender, delta, handover_count))
+                return link.send_notice(Assigned(sender, delta, handover_count))
         self._participant.handle_delta(sender, delta)
         if handover_count and (participation := self._attempts.participations.get(attempt_id)) is not None:
             participation.vote_count = handover_count + 1 << HANDOVER_SHIFT
@@ -112,13 +109,13 @@ class AttemptRouter:
         """`coordinator` is empty if it is the sender."""
         participation = self._attempts.participations.get((coordinator or sender, message.number))
         if type(participation) is RemoteAttempt and participation.link and not participation.is_decided:
-            participation.link.notices.append(Forwarded(sender, message))
+            participation.link.send_notice(Forwarded(sender, message))
         else:
             handler(sender, message)
 
     def _route_confirmation(self, sender: str, confirm: Confirm) -> None:
         self._delivery.handle_confirm(sender, confirm)
         if (link := self.confirming_links.get(confirm.number)) is not None:
-            link.notices.append(Forwarded(sender, confirm))
+            link.send_notice(Forwarded(sender, confirm))
             if confirm.number not in self._delivery.unconfirmed:
                 del self.confirming_links[confirm.number]

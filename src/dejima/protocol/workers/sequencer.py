@@ -1,5 +1,6 @@
 """The main process's side of all its workers: starts and stops them, and exchanges their batches."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -24,7 +25,7 @@ from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.history import CommitHistory
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.workers import channel_messages as channel
-from dejima.protocol.workers.remote_attempts import WorkerLink
+from dejima.protocol.workers.remote_attempts import NoticeOutbox, WorkerLink
 from dejima.protocol.workers.requests import RequestServer
 from dejima.protocol.workers.routing import AttemptRouter
 from dejima.protocol.workers.slots import SLOT_COUNT, create_attempt_number
@@ -32,7 +33,7 @@ from dejima.protocol.workers.slots import SLOT_COUNT, create_attempt_number
 
 @dataclass(slots=True)
 class _Worker:
-    notices: list[channel.Notice] = field(default_factory=list)
+    outbox: NoticeOutbox = field(default_factory=NoticeOutbox)
     link: WorkerLink | None = None
     """Set between a `Start` and a `Stop`."""
     is_draining: bool = False
@@ -66,6 +67,7 @@ class Sequencer:
     def __post_init__(self) -> None:
         self.attached: dict[int, _Worker] = {}
         """By worker index."""
+        self._alarm = self._clock.create_alarm()
         self._generation = 0
         self._configuration: tuple[object, ...] | None = None
         """That of the started workers, or None while none may run."""
@@ -119,6 +121,7 @@ class Sequencer:
         self._history.reader_count -= 1
         if (link := self.attached.pop(index).link) is not None:
             self._server.close_link(link, has_failed=True)
+        self._alarm.time = math.inf  # The next poll sets it for the other workers.
         self._assign_slots()
 
     def handle_requests(self, index: int, batch: channel.RequestBatch, now: float) -> None:
@@ -144,21 +147,23 @@ class Sequencer:
     def broadcast_notice(self, notice: channel.Notice) -> None:
         for worker in self.attached.values():
             if worker.link is not None:
-                worker.notices.append(notice)
+                worker.outbox.add_notice(notice)
 
     def take_batches(self) -> dict[int, channel.NoticeBatch]:
         """Call this last in a poll."""
-        batches = {}
+        batches, clock, next_time = {}, self._clock, math.inf
         for index, worker in self.attached.items():
-            if worker.notices:
+            if (outbox := worker.outbox).due_time <= clock.now:
                 batches[index] = channel.NoticeBatch(
                     self._history.position,
                     self._order.read_clock(),
-                    self._clock.typical_seconds,
+                    clock.typical_seconds,
                     self._participant.is_busy(),
-                    worker.notices.copy(),
+                    outbox.notices,
                 )
-                worker.notices.clear()
+                outbox.notices, outbox.due_time = [], math.inf
+            next_time = min(next_time, outbox.due_time)
+        self._alarm.time = next_time
         return batches
 
     def update_workers(self) -> bool:
@@ -191,7 +196,7 @@ class Sequencer:
     def _start_worker(self, index: int, worker: _Worker) -> None:
         roster = self._roster
         self._generation += 1
-        worker.link = WorkerLink(self._generation, worker.notices)
+        worker.link = WorkerLink(self._generation, worker.outbox)
         start = channel.Start(
             self._generation,
             index,
@@ -203,14 +208,16 @@ class Sequencer:
             self._groups.records.copy(),
             self._groups.suspended_members,
         )
-        worker.notices += (start, self._add_silence(self._create_health()))
-        worker.notices += (channel.Forwarded(*each) for each in self._view.stamps.items())
+        worker.outbox.add_notice(start)
+        worker.outbox.add_notice(self._add_silence(self._create_health()))
+        for witness, stamp in self._view.stamps.items():
+            worker.outbox.add_notice(channel.Forwarded(witness, stamp))
 
     def _stop_worker(self, worker: _Worker) -> None:
         if worker.link is not None:
             self._server.close_link(worker.link, has_failed=False)
             worker.link = None
-            worker.notices.append(channel.Stop())
+            worker.outbox.add_notice(channel.Stop())
 
     def _assign_slots(self) -> None:
         workers = [self.attached[index] for index in sorted(self.attached)]
@@ -220,7 +227,7 @@ class Sequencer:
             slot_mask = sum((owner is link) << slot for slot, owner in enumerate(self._router.slot_owners))
             if slot_mask != link.slot_mask:
                 link.slot_mask = slot_mask
-                link.notices.append(channel.Slots(slot_mask))
+                link.send_notice(channel.Slots(slot_mask))
 
     def _handle_forwarded(self, request: channel.Forwarded) -> None:
         """The worker has the connection of the sender, so a violation cannot close it."""

@@ -23,8 +23,6 @@ COORDINATOR_MESSAGES = (
 )
 """The same for the attempt `(receiver, number)`."""
 
-_TO_PARTICIPANT = frozenset((*PARTICIPANT_MESSAGES, messages.Decision, messages.Finished))
-_TO_COORDINATOR = frozenset((*COORDINATOR_MESSAGES, messages.Confirm))
 _NUMBER_MODULUS = 32
 """The last `SLOT_COUNT` remainders of an attempt's number name the slot of a worker that coordinates it."""
 
@@ -47,42 +45,33 @@ def compute_number_slot(number: int) -> int:
     return (number * 0x9E3779B1 >> 20 & 0xFFF) % SLOT_COUNT
 
 
-def compute_key_slot(key: object) -> int:
-    """Return the slot of a range's key or of a queue's host, which is the same in every process."""
-    return crc32(repr(key).encode()) % SLOT_COUNT
-
-
 def has_own_step(batch: Batch, name: str) -> bool:
     return any([name in path for _, path in batch.tickets.values()])  # noqa: C419
 
 
-def has_own_write(header: Header, name: str) -> bool:
-    """Return whether the attempt has the peer `name` as its coordinator, its host or an origin."""
+def needs_main_process(header: Header, name: str) -> bool:
+    """Return whether a delta with `header` must not begin its attempt in a worker of the peer `name`.
+
+    Any turn of a queue may have a write of this peer, and the turns pipeline only within one process.
+    """
     batch = header.batch
     return header.coordinator == name or (
-        batch is not None and (batch.host == name or has_own_step(batch, name))
+        batch is not None and (bool(batch.host) or has_own_step(batch, name))
     )
 
 
 def get_slot(sender: str, receiver: str, message: Any) -> int | None:
     """Return the slot to which `sender` should address `message`, or None for the receiver's main process."""
-    if type(message) is Delta:
+    message_type = type(message)
+    if message_type is Delta:
         header = message.header
-        if header.batch is not None and (header.batch.host or has_own_write(header, receiver)):
-            return None
-        return compute_number_slot(header.number)
-    if type(message) in _TO_COORDINATOR:
+        return None if needs_main_process(header, receiver) else compute_number_slot(header.number)
+    if message_type in COORDINATOR_MESSAGES:
         return get_coordinator_slot(message.number)
-    return compute_number_slot(message.number) if type(message) in _TO_PARTICIPANT else None
+    return compute_number_slot(message.number) if message_type in PARTICIPANT_MESSAGES else None
 
 
 def select_evaluation_slot(delta: Delta, estimator: LockEstimator) -> int:
-    """Return the slot that should evaluate the attempt of a first `delta`.
-
-    Attempts pipeline only within one process, so the turns of a queue and the claims of a range share a slot.
-    """
-    header = delta.header
-    if header.batch is not None and header.batch.host:
-        return compute_key_slot(header.batch.host)
+    """Return the slot that should evaluate the attempt of a first `delta`. A range's claims share one."""
     key = estimator.find_claimed_range(Step(incoming=[(delta.group, each)]) for each in delta.steps.values())
-    return compute_number_slot(header.number) if key is None else compute_key_slot(key)
+    return compute_number_slot(delta.header.number) if key is None else crc32(repr(key).encode()) % SLOT_COUNT

@@ -7,15 +7,19 @@ from typing import Any
 from dejima.engine.jobs import LockEstimator
 from dejima.protocol.interface import Effects, ResultCallback
 from dejima.protocol.workers.channel_messages import (
+    MAX_DEFERRAL_SECONDS,
     SEQUENCER_INDEX,
     Forwarded,
     NoticeBatch,
+    Open,
     Request,
     RequestBatch,
     Start,
     Stop,
 )
 from dejima.protocol.workers.worker_host import WorkerHost
+
+_ROUNDING_MARGIN_SECONDS = 1e-5
 
 
 class AttemptWorker:
@@ -25,6 +29,8 @@ class AttemptWorker:
         self._estimator = estimator
         self._random = random
         self._generation = 0
+        self._due_time = math.inf
+        """Of the deferred requests."""
         self._host: WorkerHost | None = None
         """Set between a `Start` and a `Stop`."""
         self._requests: list[Request] = []
@@ -74,7 +80,8 @@ class AttemptWorker:
         if host is not None:
             host.set_time(now)
             effects = host.poll()
-        if self._requests:
+        if self._requests and self._is_batch_due(now):
+            self._due_time = math.inf
             requests, generation = self._requests.copy(), self._generation
             self._requests.clear()
             batch = (
@@ -83,8 +90,14 @@ class AttemptWorker:
             effects.channel_batches = {SEQUENCER_INDEX: batch}
         return effects
 
+    def _is_batch_due(self, now: float) -> bool:
+        """An `Open` goes with the attempt's first `Lock`, unless its trial takes long."""
+        self._due_time = min(self._due_time, now + MAX_DEFERRAL_SECONDS)
+        return now >= self._due_time or any([type(each) is not Open for each in self._requests])  # noqa: C419
+
     def get_deadline(self) -> float:
-        return self._host.get_deadline() if self._host else math.inf
+        deadline = self._host.get_deadline() if self._host else math.inf
+        return min(deadline, self._due_time + _ROUNDING_MARGIN_SECONDS) if self._requests else deadline
 
     def validate_state(self) -> None:
         if self._host is not None:

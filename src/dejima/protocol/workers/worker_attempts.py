@@ -85,14 +85,14 @@ class WorkerAttemptTable(AttemptTable):
     # Trials.
 
     def validate_run(self, participation: ParticipantState, run: TrialRun) -> Evaluation[Wait | None]:
-        attempt, batch = _as_worker_attempt(participation), participation.header.batch
+        attempt = _as_worker_attempt(participation)
         request = channel.Lock(
             attempt.handle,
             attempt.held_locks,
             run.trial.snapshot_position,
             _list_handles(run.skipped_predecessors),
             needs_number=attempt.origin is not None and has_changes(run.results),
-            may_move=attempt.range_key is None and not (batch and batch.host),
+            is_claim=attempt.range_key is not None,
         )
         self._requests.append(request)
         yield Wait.SEQUENCER

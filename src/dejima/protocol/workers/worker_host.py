@@ -50,6 +50,7 @@ class WorkerHost(AttemptHost):
         super().__init__(roster, clock, estimator, start.groups, start.suspended_members, position)
         outbox, detector, groups = self._outbox, self._detector, self._groups
         self.slot_mask = 0
+        self._next_expedite_time = 0.0
         self._forwarded: RecentMap[AttemptId, bool] = RecentMap(4096)
         """The attempts that the sequencer assigns, because it has got one of their deltas."""
         self._fencing = boot = WorkerBoot(start.boot, set(start.alliance.witness_sets))
@@ -96,7 +97,7 @@ class WorkerHost(AttemptHost):
             self._clock.set_time(now)
 
     def observe_sequencer(self, batch: channel.NoticeBatch) -> None:
-        self._history.position = batch.position
+        self._history.position = batch.position  # It has no lock sets, so it finds no trial stale.
         self._order.observe_clock(batch.clock)
         self._clock.set_typical_seconds(batch.typical_seconds)
         self._participant.is_sequencer_busy = batch.is_busy
@@ -148,6 +149,7 @@ class WorkerHost(AttemptHost):
             while loopback:
                 self.handle_message(self._roster.name, loopback.popleft())
             if locks.woken or locks.blocked:
+                self._expedite_outcomes()
                 self._handle_lock_events()
             self._attempts.handover_count = 0
             self._advance_attempts()
@@ -156,13 +158,18 @@ class WorkerHost(AttemptHost):
             if not (loopback or voters or locks.woken or locks.blocked):
                 return
 
+    def _expedite_outcomes(self) -> None:
+        """Waits end, and successors vote, upon the notices of commits."""
+        if self._locks.blocked and self._clock.now >= self._next_expedite_time:
+            self._next_expedite_time = self._clock.now + channel.EXPEDITE_SECONDS / 2
+            self._requests.append(channel.Expedite())
+
     def _may_begin(self, sender: str, attempt_id: AttemptId, delta: Delta) -> bool:
         """The sequencer has the last word: this only saves it the delta."""
         return (
             self.slot_mask != 0
             and not (attempt_id in self._forwarded or attempt_id in self._attempts.finished)
-            and slots.get_slot(sender, self._roster.name, delta) is not None
-            and attempt_id[0] != self._roster.name
+            and not slots.needs_main_process(delta.header, self._roster.name)
             and sender not in self._detector.unreachable  # The sequencer must learn of its return.
             and self._groups.get_common_group(delta.group, sender).accepts_delta(delta)
             and bool(self.slot_mask >> slots.select_evaluation_slot(delta, self._estimator) & 1)
