@@ -50,7 +50,10 @@ class Cluster:
         """Give each peer and each of its replicas `worker_count` further workers, or else a random number."""
         for peer in self.list_peer_processes():
             count = self.random.randint(0, MAX_WORKER_COUNT) if worker_count is None else worker_count
-            self.worker_pools[peer] = WorkerPool(peer, self.environment, count)
+            pool = self.worker_pools[peer] = WorkerPool(peer, self.environment, count)
+            if worker_count is None:  # Neither is a fault, so neither may cause a timeout.
+                pool.set_channel_delay(self.random.choice([0.0001, 0.003]))
+                pool.misrouting_probability = self.random.choice([0.0, 0.0, 0.05, 0.5])
 
     def list_processes(self) -> list[NodeProcess[Any]]:
         return [

@@ -25,8 +25,7 @@ class WorkerFaults:
 
     def configure_pools(self) -> None:
         for pool in self._cluster.worker_pools.values():
-            pool.max_channel_delay = self._random.choice([0.0001, 0.003, 0.003, 0.03])
-            pool.misrouting_probability = self._random.choice([0.0, 0.0, 0.05, 0.5])
+            pool.set_channel_delay(self._random.choice([0.0001, 0.003, 0.003, 0.03]))
 
     def crash_worker(self, name: str) -> None:
         pool = self._select_pool(name)

@@ -95,7 +95,7 @@ class WorkerPool:
         self.worker_count = worker_count
         self.workers: dict[int, WorkerProcess] = {}
         """The attached ones. Each may have crashed without the peer's knowledge."""
-        self.max_channel_delay = 0.0001
+        self._max_channel_delay = 0.0001
         self.misrouting_probability = 0.0
         """Of a message's arrival at a random process, as on a connection whose slots are outdated."""
         self._detached_workers: list[WorkerProcess] = []
@@ -105,6 +105,11 @@ class WorkerPool:
         peer.crash_listeners.append(self._stop_workers)
         peer.select_receiver, peer.list_children = self._select_receiver, self._list_running_workers
         self._schedule_starts()
+
+    def set_channel_delay(self, max_delay: float) -> None:
+        self._max_channel_delay = max_delay
+        for worker in self.workers.values():
+            worker.requests.max_delay = worker.notices.max_delay = max_delay
 
     def resize_pool(self, worker_count: int) -> None:
         self._scheduler.trace_event(self.peer.name, "gets", worker_count, "workers")
@@ -161,7 +166,7 @@ class WorkerPool:
     def _start_worker(self, index: int, node: Peer, now: float) -> None:
         if index <= self.worker_count and index not in self.workers:
             worker = self.workers[index] = WorkerProcess(self.peer, index, self._environment)
-            worker.requests.max_delay = worker.notices.max_delay = self.max_channel_delay
+            worker.requests.max_delay = worker.notices.max_delay = self._max_channel_delay
             worker.start()
             self.peer.channels[index] = worker.notices
             node.workers.attach_worker(index)
