@@ -2,7 +2,8 @@
 
 Without `--standbys`, it is killed and restarted a second later. With them, all processes of its primary are
 stopped, so that its connections stay open and silent, as when a machine is lost. Its database stays up.
-The dispatcher has as many groups as one of the full-size alliance.
+The dispatcher has as many groups as one of the full-size alliance. The latency of the writes that avoid it
+omits the wait for a pooled SQL connection.
 
 Usage: python -m benchmarks.dispatcher_failure [--standbys] [--rate 300] [--repeats 3]
 """
@@ -69,14 +70,15 @@ def measure_failure(cluster: LocalCluster, series: LoadSeries, rate: float, has_
         sleep_until(start_time + FAULT_SECONDS)
         if has_standbys:
             processes = [main, *main.children(recursive=True)]
-            event_seconds = time.time() - start_time
             for process in processes:
                 process.suspend()
+            fault_seconds = event_seconds = time.time() - start_time
             sleep_until(start_time + end_seconds)
             for process in processes:
                 process.kill()
         else:
             with cluster.stop_nodes([node]):
+                fault_seconds = time.time() - start_time
                 time.sleep(DOWN_SECONDS)
                 event_seconds = time.time() - start_time
     if has_standbys:
@@ -84,12 +86,17 @@ def measure_failure(cluster: LocalCluster, series: LoadSeries, rate: float, has_
     history = series.read_history()
     writes = select_samples(list(history.read_samples()), 0, end_seconds)
     affected = [each for each in writes if PEER in history.get_route(each)]
-    others = [each for each in writes if PEER not in history.get_route(each)]
+    # Waiting writes can occupy a client's whole SQL pool, which no peer can prevent.
+    others = [
+        replace(each, finished_time=each.finished_time - each.pool_wait_seconds)
+        for each in writes
+        if PEER not in history.get_route(each)
+    ]
     first_time = min(
         (
             each.finished_time
             for each in affected
-            if each.status is Status.COMMITTED and each.scheduled_time > FAULT_SECONDS + 0.05
+            if each.status is Status.COMMITTED and each.scheduled_time > fault_seconds
         ),
         default=math.inf,
     )

@@ -48,6 +48,12 @@ class Engine:
         self.joins = self._runner.maintainer.joins
         self._totals = self._runner.totals
 
+    def analyze_shares(self) -> None:
+        """Run now the analyses that would otherwise delay the first write of each share."""
+        for view in self.views.values():
+            _ = view.column_sources
+            self._predictor.partial_inputs.analyze_putback(view)
+
     def run_trial(self, steps: Sequence[Step], base: Sequence[Any] = ()) -> Trial:
         backend = self._backend
         locks = self._executor.locks = {}

@@ -22,6 +22,7 @@ from dejima.backends.sqlite.snapshots import open_snapshot
 from dejima.config.launch import PeerLaunch
 from dejima.engine import waiting
 from dejima.engine.commits.timelines import read_history
+from dejima.engine.engine import Engine
 from dejima.engine.jobs import CheckServer
 from dejima.engine.migrations.unlogged_tables import update_unlogged_tables
 from dejima.engine.reconfigurable_database import ManagedDatabase
@@ -321,6 +322,8 @@ class StandbyStore:
             with suppress(ConfigurationError):  # The log decides which shares are in effect.
                 database.install_shares(launch.alliance, launch.peer)
             self._compiled = launch, database.adapter
+            if isinstance(database.adapter, Engine):
+                database.adapter.analyze_shares()
             gc.unfreeze()
             gc.collect()
             gc.freeze()

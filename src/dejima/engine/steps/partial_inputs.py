@@ -69,6 +69,11 @@ class PartialInputAnalysis:
             lambda view: find_row_local_cells(view.putback, view.shared_table.key, catalog)
         )
 
+    def analyze_putback(self, view: SharedView) -> None:
+        """Fill the caches of `view` that need its statements parsed."""
+        self._get_selected_cells(view)
+        self._get_row_local_cells(view)
+
     def find_hiding_groups(self, source: SharedView, target: SharedView) -> frozenset[str]:
         """Return the groups whose input `target` may need after a change that arrives through `source`."""
         writers, siblings, _ = self._get_writers(source, target, _NO_WRITES)

@@ -12,7 +12,7 @@ from dejima.sql.catalog import Catalog
 from dejima.sql.definitions import Table, Trigger
 from dejima.sql.dialect import Dialect
 from dejima.sql.names import get_table_name
-from dejima.sql.parsing import parse_statement
+from dejima.sql.parsing import parse_view
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import split_words
 from dejima.sql.tree import WRITE_TYPES, exp, get_target
@@ -21,7 +21,7 @@ from dejima.sql.tree import WRITE_TYPES, exp, get_target
 @lru_cache(1024)
 def _describe_write(sql: str, dialect: Dialect) -> tuple[exp.Table, list[str]] | None:
     """Return the target of a write, and its assigned columns, `INSERTION` or `DELETION`."""
-    if not isinstance(tree := parse_statement(sql, dialect), WRITE_TYPES):
+    if not isinstance(tree := parse_view(sql, dialect), WRITE_TYPES):
         return None
     clauses = tree.find_all(exp.Update, exp.OnConflict)
     names = [
@@ -89,7 +89,7 @@ def find_selected_cells(putback: Putback, catalog: Catalog) -> frozenset[Cell]:
     claimed_tables = {table for table, columns in writes if {INSERTION, DELETION}.isdisjoint(columns)}
     names: dict[str, set[str]] = {}
     for statement in putback.list_statements():
-        if isinstance(tree := parse_statement(statement.sql, catalog.dialect), exp.Insert):
+        if isinstance(tree := parse_view(statement.sql, catalog.dialect), exp.Insert):
             table = get_table_name(get_target(tree), catalog)
             sources = tree.expression.find_all(exp.Table) if tree.expression else ()
             has_claim = any(get_table_name(each, catalog) in claimed_tables - {table} for each in sources)
@@ -135,7 +135,7 @@ def find_row_local_cells(putback: Putback, key: Collection[str], catalog: Catalo
 
 def _is_keyed_update(sql: str, parameters: set[str], catalog: Catalog) -> bool:
     """Return whether `sql` is an UPDATE that equates each primary key column with one of `parameters`."""
-    tree = parse_statement(sql, catalog.dialect)
+    tree = parse_view(sql, catalog.dialect)
     if not isinstance(tree, exp.Update) or not (where := tree.args.get("where")):
         return False
     target = get_target(tree)
