@@ -5,7 +5,12 @@ import os
 import pytest
 
 from dejima.config import cores
-from dejima.server.workers.scaling import BUSY_SAMPLE_COUNT, QUIET_SAMPLE_COUNT, WorkerScaler
+from dejima.server.workers.scaling import (
+    BUSY_SAMPLE_COUNT,
+    QUIET_SAMPLE_COUNT,
+    DelegationSwitch,
+    WorkerScaler,
+)
 
 
 def run_samples(scaler, sample_count, main_utilization, worker_load, commit_count=1000):
@@ -51,6 +56,23 @@ def test_workers_stop_only_after_a_long_quiet_period(min_count):
 
     assert run_samples(scaler, QUIET_SAMPLE_COUNT - 1, 0.1, 0.1) == 3
     assert run_samples(scaler, 4 * QUIET_SAMPLE_COUNT, 0.1, 0.1) == min_count
+
+
+@pytest.mark.parametrize(
+    ("main_utilization", "incoming_fraction", "idle_cores", "is_expected"),
+    [(0.9, 1.0, 8, True), (0.5, 1.0, 8, False), (0.9, 0.4, 8, False), (0.9, 1.0, 1, False)],
+)
+def test_attempts_leave_only_a_busy_participant(main_utilization, incoming_fraction, idle_cores, is_expected):
+    switch = DelegationSwitch(lambda: idle_cores)
+
+    for _ in range(BUSY_SAMPLE_COUNT):
+        switch.add_sample(1000, main_utilization, incoming_fraction)
+    for _ in range(QUIET_SAMPLE_COUNT - 1):
+        switch.add_sample(10, 0.1, 0.0)
+
+    assert switch.is_on == is_expected
+    switch.add_sample(10, 0.1, 0.0)
+    assert not switch.is_on
 
 
 @pytest.mark.parametrize(

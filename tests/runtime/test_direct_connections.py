@@ -186,6 +186,18 @@ async def test_frame_of_a_higher_level_waits_for_the_main_process(network):
 
 
 @run_on_event_loop
+async def test_frame_that_a_lost_worker_has_not_handled_reaches_its_main_process(network, monkeypatch):
+    monkeypatch.setattr(direct_connections, "MAX_RESENT_AGE_SECONDS", 600)
+    a, b = await start_node(network, "a", 0, 0xFF), await start_node(network, "b", 0, 0xFF)
+    await connect_worker(a.workers[0], "b", 0)
+
+    a.workers[0].send_messages("b", ["0:unhandled"])
+    b.workers[0].close()
+
+    await wait_until(lambda: (0, "0:unhandled") in b.received)
+
+
+@run_on_event_loop
 async def test_unanswered_frame_to_a_replaced_primary_is_relayed(network):
     addresses = network.alliance.addresses
     network.alliance = structs.replace(network.alliance, standby_addresses={"b": (addresses["c"],)})

@@ -96,9 +96,9 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
         return max(self.trial_workers, min(count_usable_cores() // 2, MAX_TRIAL_WORKERS))
 
     @property
-    def has_attempt_workers(self) -> bool:
-        """Whether the `trial_workers` also evaluate attempts and vote (journal/attempt-workers.md)."""
-        return os.environ.get("DEJIMA_ATTEMPT_WORKERS") == "1"
+    def attempt_placement(self) -> str:
+        """Where other members' attempts are evaluated: "main", "workers", or "auto" to follow the load."""
+        return {"1": "workers", "auto": "auto"}.get(os.environ.get("DEJIMA_ATTEMPT_WORKERS", ""), "main")
 
     @property
     def min_log_copies(self) -> int:

@@ -14,6 +14,7 @@ import socket
 from collections import Counter, deque
 from collections.abc import Callable
 from contextlib import suppress
+from time import monotonic
 from typing import Any
 
 from msgspec import msgpack
@@ -41,6 +42,9 @@ MAX_CONNECTIONS_PER_NODE = 2 * SLOT_COUNT
 MAX_OUTBOUND_CONNECTION_COUNT = 256
 MAX_RESENT_FRAME_COUNT = 256
 MAX_RESENT_FRAME_BYTES = 16 << 10
+RESEND_MARGIN_SECONDS = 0.1
+"""A frame that was sent this long before the other side's last one counts as handled."""
+MAX_RESENT_AGE_SECONDS = 5.0
 
 SlotFunction = Callable[[str, str, Any], int | None]
 """Takes a sender, a receiver and a message. Returns None for a message to the main process."""
@@ -55,8 +59,13 @@ class _DirectConnection(Connection):
         self.requested_slot = 0
         self.idle_sweep_count = 0
         self.held_payloads: list[bytes] = []
-        self.sent_payloads: deque[bytes] = deque(maxlen=MAX_RESENT_FRAME_COUNT)
-        """The frames to a primary since its last one. Its successor gets them again."""
+        self.receive_time = 0.0
+        self.sent_payloads: deque[tuple[float, bytes]] = deque(maxlen=MAX_RESENT_FRAME_COUNT)
+        """With their times. The other process may be killed or replaced before it has handled them."""
+
+    def list_unanswered_payloads(self) -> list[bytes]:
+        min_time = max(self.receive_time - RESEND_MARGIN_SECONDS, monotonic() - MAX_RESENT_AGE_SECONDS)
+        return [payload for send_time, payload in self.sent_payloads if send_time >= min_time]
 
     def is_closing(self) -> bool:
         return self._transport.is_closing()
@@ -152,8 +161,8 @@ class DirectConnections:
             self.sent_frame_count += 1
             connection.idle_sweep_count = 0
             connection.send_frame(payload)
-            if connection.origin.epoch and len(payload) <= MAX_RESENT_FRAME_BYTES:
-                connection.sent_payloads.append(payload)
+            if len(payload) <= MAX_RESENT_FRAME_BYTES:
+                connection.sent_payloads.append((monotonic(), payload))
         if may_connect and missing_slot is not None:
             self._count_relayed_frame(node, missing_slot)
 
@@ -201,8 +210,7 @@ class DirectConnections:
         ):
             connection.held_payloads.append(payload)
             return
-        if connection.origin.epoch:
-            connection.sent_payloads.clear()
+        connection.receive_time = monotonic()
         if payload.startswith(SLOTS_PREFIX):
             return self._handle_slots(connection, int.from_bytes(payload[1:3]))
         if not connection.is_expiring:
@@ -218,7 +226,7 @@ class DirectConnections:
         if connection.is_established:
             self._connections[node].remove(connection)
             self._update_table(node)
-            for payload in () if self._is_closed else connection.sent_payloads:
+            for payload in () if self._is_closed else connection.list_unanswered_payloads():
                 self._relay_messages(node, self._decode_messages(payload))
 
     def _list_connections(self) -> list[_DirectConnection]:
@@ -300,8 +308,6 @@ class DirectConnections:
             elif connection.is_expiring:
                 self._update_table(connection.node)
                 self._announce_slots(connection)
-            elif self.epoch:
-                self._announce_slots(connection)  # It acknowledges the other side's `sent_payloads`.
 
 
 class _EchoReader(asyncio.Protocol):

@@ -37,7 +37,10 @@ class AttemptRouter:
         self._counters = counters
         self._descriptor_sockets: dict[ChannelToWorker, socket.socket] = {}
         self._links: dict[int, LinkToWorker] = {}
-        """By the sequencer's index."""
+        """By the sequencer's index, the workers that it has attached."""
+        self._available_links: dict[int, LinkToWorker] = {}
+        self._draining_indexes: set[int] = set()
+        self._is_delegating = False
         driver.send_channel_batches = self._send_notices
         transport.pass_socket, transport.on_epoch_raised = self._pass_socket, self._publish_network_state
         process.reloader.hooks.append(lambda _: self._publish_network_state())
@@ -52,18 +55,39 @@ class AttemptRouter:
     def remove_channel(self, channel: "ChannelToWorker") -> None:
         self._descriptor_sockets.pop(channel, None)
 
-    def attach_worker(self, index: int, link: LinkToWorker) -> None:
-        self._links[index + 1] = link
-        self._driver.call_node(lambda _: self._sequencer.attach_worker(index + 1))
+    def add_link(self, index: int, link: LinkToWorker) -> None:
+        self._available_links[index + 1] = link
+        self.set_delegation(self._is_delegating)
 
-    def drain_worker(self, index: int) -> bool:
-        """Return whether the worker has no attempt left."""
-        self._driver.call_node(lambda _: self._sequencer.drain_worker(index + 1))
-        return self._driver.is_stopped or self._sequencer.is_idle(index + 1)
+    def drain_link(self, index: int) -> bool:
+        """Give the worker no further attempt, and return whether it has none left."""
+        self._available_links.pop(index + 1, None)
+        self.set_delegation(self._is_delegating)
+        return index + 1 not in self._links
 
-    def detach_worker(self, index: int) -> None:
-        del self._links[index + 1]
-        self._driver.call_node(lambda _: self._sequencer.detach_worker(index + 1))
+    def remove_link(self, index: int) -> None:
+        self._available_links.pop(index + 1, None)
+        if index + 1 in self._links:
+            self._detach_worker(index + 1)
+
+    def set_delegation(self, is_delegating: bool) -> None:
+        """Attach or drain the workers. A later call detaches those that have become idle."""
+        self._is_delegating, sequencer, call_node = is_delegating, self._sequencer, self._driver.call_node
+        expected_links = self._available_links if is_delegating else {}
+        for index in list(self._draining_indexes):
+            if self._driver.is_stopped or sequencer.is_idle(index):
+                self._detach_worker(index)
+        for index in self._links.keys() - expected_links.keys() - self._draining_indexes:
+            self._draining_indexes.add(index)
+            call_node(lambda each, _: sequencer.drain_worker(each), index)
+        for index in expected_links.keys() - self._links.keys():
+            self._links[index] = expected_links[index]
+            call_node(lambda each, _: sequencer.attach_worker(each), index)
+
+    def _detach_worker(self, index: int) -> None:
+        del self._links[index]
+        self._draining_indexes.discard(index)
+        self._driver.call_node(lambda _: self._sequencer.detach_worker(index))
         self.handle_poll()
 
     def handle_poll(self) -> None:

@@ -45,7 +45,9 @@ class WorkerJobRunner(JobRunner):
         self.links: list[LinkToWorker] = []
         """To the workers that take jobs."""
         self.draining_links: list[LinkToWorker] = []
-        self.rotation_seconds = ROTATION_SECONDS
+        self._rotation_seconds = ROTATION_SECONDS
+        self._job_counts = [0, 0]
+        """Of the jobs that begin with another member's change, and with this one's write."""
         self._set_concurrency = set_concurrency
 
     def add_link(self, link: LinkToWorker) -> None:
@@ -66,14 +68,26 @@ class WorkerJobRunner(JobRunner):
     def _divide_work(self) -> None:
         self._set_concurrency(1 + len(self.links))  # The server runs one job while the workers compute.
         for index, link in enumerate(self.links):
-            link.stripe_owner = StripeOwner(index, len(self.links), self.rotation_seconds)
+            link.stripe_owner = StripeOwner(index, len(self.links), self._rotation_seconds)
 
     def start_job(self, job: Job, on_result: OnResult) -> None:
         if type(job) is Apply:
             return super().start_job(job, partial(self._finish_apply, job, on_result))
-        if not (self.links and (steps := _list_portable_steps(job)) and (link := self._select_link(steps))):
+        if not (self.links and (steps := _list_portable_steps(job))):
+            return super().start_job(job, on_result)
+        self._job_counts[bool(steps[0].statements or steps[0].replay)] += 1
+        if (link := self._select_link(steps)) is None:
             return super().start_job(job, on_result)
         link.send_job(cast(TrialJob, job), steps, on_result)
+
+    def take_incoming_fraction(self) -> float:
+        """Return the fraction of the trial jobs since the previous call that other members have caused."""
+        (incoming_count, own_count), self._job_counts = self._job_counts, [0, 0]
+        return incoming_count / max(incoming_count + own_count, 1)
+
+    def set_rotation(self, rotation_seconds: float) -> None:
+        self._rotation_seconds = rotation_seconds
+        self._divide_work()
 
     def resubmit_jobs(self, link: LinkToWorker) -> None:
         """Call this from a `call_soon` callback or a task, once `link` has ended and has left `links`."""

@@ -81,9 +81,7 @@ class ChannelToWorker(Channel):
         if self.link is None or self.job_runner is None or not self._is_working:
             return True
         self.job_runner.drain_link(self.link)
-        return (
-            self.attempts is None or self.attempts.drain_worker(self.index)
-        ) and not self.link.running_jobs
+        return (self.attempts is None or self.attempts.drain_link(self.index)) and not self.link.running_jobs
 
     def handle_messages(self, batch: list[MessageToPeer]) -> None:
         self._silent_check_count, ports = 0, self.ports
@@ -122,7 +120,7 @@ class ChannelToWorker(Channel):
                     self._is_working = True
                     self.job_runner.add_link(self.link)
                     if self.attempts is not None:
-                        self.attempts.attach_worker(self.index, self.link)
+                        self.attempts.add_link(self.index, self.link)
                     logger.info("trial_worker_ready", extra={"pid": self._pid})
 
     def _end_link(self) -> None:
@@ -132,7 +130,7 @@ class ChannelToWorker(Channel):
             self.job_runner.remove_link(link)
             self._loop.call_soon(self.job_runner.resubmit_jobs, link)
             if self.attempts is not None:
-                self.attempts.detach_worker(self.index)
+                self.attempts.remove_link(self.index)
 
     def _check_heartbeat(self) -> None:
         """A worker that compiles rules is silent too, but the peer does not wait for it."""

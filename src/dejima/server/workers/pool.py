@@ -7,13 +7,14 @@ import pickle
 import socket
 import subprocess
 import sys
+from collections.abc import Coroutine
 from contextlib import closing
 from functools import partial
 from typing import TYPE_CHECKING, Protocol, cast
 
 from dejima.config.cores import IdleCoreMeter
 from dejima.config.launch import PeerLaunch
-from dejima.engine.claims.stripes import ATTEMPT_ROTATION_SECONDS
+from dejima.engine.claims.stripes import ATTEMPT_ROTATION_SECONDS, ROTATION_SECONDS
 from dejima.errors import DejimaError
 from dejima.frontends import limits
 from dejima.frontends.certificate import copy_client_key
@@ -70,24 +71,21 @@ class WorkerPool:
         max_worker_count = launch.http_workers + self._max_trial_count
         self._counters = SharedCounters.create_file(launch.data_directory, max_worker_count)
         self._attempts = None
-        if self._max_trial_count and launch.has_attempt_workers:
+        if self._max_trial_count and launch.attempt_placement != "main":
             self._attempts = AttemptRouter(process, peer, driver, self._counters)
-            cast(WorkerJobRunner, driver.job_runner).rotation_seconds = ATTEMPT_ROTATION_SECONDS
+        self._job_runner = cast(WorkerJobRunner, driver.job_runner)
         self._state = PeerState()
         self._rules_version: int | None = None
         self._adapter: PostgresqlDatabase | None = None
         self._is_stopping = self._is_draining = False
         self._channels: dict[int, ChannelToWorker] = {}
         self._port_tasks = [
-            asyncio.create_task(self._supervise_port_worker(index)) for index in range(launch.http_workers)
+            self._start_task(self._supervise_port_worker(index)) for index in range(launch.http_workers)
         ]
-        self._scaler = scaling.WorkerScaler(
-            launch.trial_workers, self._max_trial_count, IdleCoreMeter().measure_idle_cores
-        )
         self._trial_tasks: list[asyncio.Task[None]] = []
-        self._tasks = [asyncio.create_task(self._follow_load())]
+        self._tasks = [self._start_task(self._follow_load())]
         if launch.replica_count > 1 and launch.http_workers:
-            self._tasks.append(asyncio.create_task(self._serve_until_started()))
+            self._tasks.append(self._start_task(self._serve_until_started()))
         apis.context.forward_cancellation = lambda key: self._broadcast_message(Cancellation(0, key))
         driver.poll_listeners.append(self._handle_poll)
         self.publish_state()
@@ -144,6 +142,16 @@ class WorkerPool:
             task.cancel()
         await asyncio.wait(tasks)
 
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        """An exception of `coroutine` stops the peer."""
+
+        def report_failure(task: asyncio.Task[None]) -> None:
+            if not task.cancelled() and (error := task.exception()):
+                self._driver.report_failure(error)
+
+        (task := asyncio.create_task(coroutine)).add_done_callback(report_failure)
+        return task
+
     def _handle_poll(self) -> None:
         """Publish a changed state before any response that shows it."""
         if self._channels:
@@ -197,21 +205,27 @@ class WorkerPool:
 
     async def _follow_load(self) -> None:
         """Keep one supervisor for each of the scaler's workers."""
-        tasks, first_index = self._trial_tasks, self._launch.http_workers
-        while True:
-            for index in range(len(tasks), self._scaler.worker_count):
-                tasks.append(asyncio.create_task(self._supervise_trial_worker(first_index + index)))
-            if len(tasks) > self._scaler.worker_count:
-                await self._retire_worker(first_index + len(tasks) - 1)
-            if self._max_trial_count == self._launch.trial_workers:
-                return
-            position, meter = self._service.get_position(), scaling.UtilizationMeter()
+        launch, tasks, get_position = self._launch, self._trial_tasks, self._service.get_position
+        scaler = scaling.WorkerScaler(
+            launch.trial_workers, self._max_trial_count, IdleCoreMeter().measure_idle_cores
+        )
+        switch = scaling.DelegationSwitch(IdleCoreMeter().measure_idle_cores)
+        while self._max_trial_count:
+            for index in range(len(tasks), scaler.worker_count):
+                tasks.append(self._start_task(self._supervise_trial_worker(launch.http_workers + index)))
+            if len(tasks) > scaler.worker_count:
+                await self._retire_worker(launch.http_workers + len(tasks) - 1)
+            if self._attempts is not None:
+                is_delegating = switch.is_on or launch.attempt_placement == "workers"
+                self._attempts.set_delegation(is_delegating)
+                self._job_runner.set_rotation(ATTEMPT_ROTATION_SECONDS if is_delegating else ROTATION_SECONDS)
+            position, meter = get_position(), scaling.UtilizationMeter()
             await asyncio.sleep(scaling.SAMPLE_INTERVAL_SECONDS)
-            self._scaler.add_sample(
-                self._service.get_position() - position,
-                meter.measure_utilization(),
-                [each.utilization for each in self._channels.values() if each.takes_jobs],
-            )
+            commit_count, utilization = get_position() - position, meter.measure_utilization()
+            utilizations = [each.utilization for each in self._channels.values() if each.takes_jobs]
+            scaler.add_sample(commit_count, utilization, utilizations)
+            if self._attempts is not None:
+                switch.add_sample(commit_count, utilization, self._job_runner.take_incoming_fraction())
 
     async def _retire_worker(self, index: int) -> None:
         while (channel := self._channels.get(index)) and not channel.drain_work():
@@ -222,14 +236,11 @@ class WorkerPool:
 
     async def _supervise_port_worker(self, index: int) -> None:
         failed_start_count = 0
-        try:
-            while not self._is_draining:
-                if failed_start_count == MAX_FAILED_START_COUNT:
-                    name = self._launch.name
-                    raise DejimaError(f"an HTTP worker of {name} failed to start {failed_start_count} times")
-                failed_start_count = 0 if await self._run_worker(index) else failed_start_count + 1
-        except Exception as error:
-            self._driver.report_failure(error)
+        while not self._is_draining:
+            if failed_start_count == MAX_FAILED_START_COUNT:
+                name = self._launch.name
+                raise DejimaError(f"an HTTP worker of {name} failed to start {failed_start_count} times")
+            failed_start_count = 0 if await self._run_worker(index) else failed_start_count + 1
 
     async def _supervise_trial_worker(self, index: int) -> None:
         """The peer does the work of a worker that cannot start."""
@@ -257,7 +268,7 @@ class WorkerPool:
         if serves_ports:
             channel.ports = PortRequests(channel, self._service, self._apis)
         else:
-            channel.job_runner = cast(WorkerJobRunner, self._driver.job_runner)
+            channel.job_runner = self._job_runner
             channel.attempts = self._attempts
         try:
             await asyncio.get_running_loop().create_unix_connection(lambda: channel, sock=peer_socket)

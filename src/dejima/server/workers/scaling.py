@@ -1,4 +1,4 @@
-"""Chooses the number of workers that run trials, from the load and the idle cores."""
+"""Chooses the number of trial workers and their work, from the load and the idle cores."""
 
 from collections.abc import Callable, Sequence
 from time import monotonic, thread_time
@@ -12,6 +12,11 @@ MIN_IDLE_CORES = 1.5
 """One for the worker, and some for its database connections."""
 MAX_QUIET_UTILIZATION = 0.25
 QUIET_SAMPLE_COUNT = 120
+MIN_DELEGATING_UTILIZATION = 0.7
+"""An attempt takes more CPU time in a worker, so it should leave only a main thread that is nearly full."""
+MIN_INCOMING_FRACTION = 0.75
+"""Of the trial jobs. A peer's own writes stay in its main process, and would conflict with the others."""
+MAX_UNDELEGATING_UTILIZATION = 0.35
 
 
 class UtilizationMeter:
@@ -53,3 +58,28 @@ class WorkerScaler:
             self.worker_count, self._busy_sample_count = self.worker_count + 1, 0
         elif self._quiet_sample_count >= QUIET_SAMPLE_COUNT:
             self.worker_count, self._quiet_sample_count = self.worker_count - 1, 0
+
+
+class DelegationSwitch:
+    """Decides whether the trial workers also evaluate attempts."""
+
+    def __init__(self, measure_idle_cores: Callable[[], float]) -> None:
+        self.is_on = False
+        self._measure_idle_cores = measure_idle_cores
+        self._sample_count = 0
+        """Of the consecutive samples that call for the other state."""
+
+    def add_sample(self, commit_count: int, main_utilization: float, incoming_fraction: float) -> None:
+        if self.is_on:
+            needs_change = main_utilization <= MAX_UNDELEGATING_UTILIZATION
+        else:
+            needs_change = (
+                commit_count >= MIN_COMMITS_PER_SAMPLE
+                and main_utilization >= MIN_DELEGATING_UTILIZATION
+                and incoming_fraction >= MIN_INCOMING_FRACTION
+            )
+        self._sample_count = self._sample_count + 1 if needs_change else 0
+        if not needs_change or (not self.is_on and self._measure_idle_cores() < MIN_IDLE_CORES):
+            return
+        if self._sample_count >= (QUIET_SAMPLE_COUNT if self.is_on else BUSY_SAMPLE_COUNT):
+            self.is_on, self._sample_count = not self.is_on, 0
