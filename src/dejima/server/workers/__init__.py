@@ -5,5 +5,6 @@ peer. It relays every other HTTP request, and all of them while the peer is not 
 worker has not yet received. On PostgreSQL it also owns the sessions of the SQL port.
 
 A worker that runs trials changes nothing, and the peer keeps its own adapter. So the peer runs every job
-itself while it has no such worker, and repeats the jobs of a lost one (journal/trial-worker.md).
+itself while it has no such worker, and repeats the jobs of a lost one (journal/trial-worker.md). It may also
+evaluate attempts, on its own connections to other nodes (journal/worker-pool.md).
 """

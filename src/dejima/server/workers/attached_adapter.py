@@ -20,12 +20,15 @@ logger = logging.getLogger(__name__)
 
 
 class AttachedAdapter:
-    def __init__(self, channel: Channel, on_failure: Callable[[BaseException], None]) -> None:
+    def __init__(
+        self, channel: Channel, on_failure: Callable[[BaseException], None], *, runs_trials: bool
+    ) -> None:
         self.link: LinkToPeer | None = None
         """It outlasts an `AdapterChange` until no query of `maintain_link` uses it."""
         self.on_attached: Callable[[LinkToPeer], None] = lambda _: None
         self._channel = channel
         self._on_failure = on_failure
+        self._runs_trials = runs_trials
         self._change = messages.AdapterChange(0, None)
         self._attach_failure = ""
         self._is_heap_frozen = False
@@ -77,6 +80,8 @@ class AttachedAdapter:
             self._attach_failure = str(error)
         else:
             self._attach_failure = ""
+            if self._runs_trials:
+                adapter.analyze_shares()
             self.link = LinkToPeer(self._channel, adapter, attachment, self._on_failure)
             if not self._is_heap_frozen:
                 self._is_heap_frozen = True

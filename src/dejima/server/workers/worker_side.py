@@ -157,7 +157,7 @@ class Worker(Channel):
         if configuration.has_adapter:
             from dejima.server.workers.attached_adapter import AttachedAdapter  # It needs psycopg.
 
-            self._adapter = AttachedAdapter(self, self.report_failure)
+            self._adapter = AttachedAdapter(self, self.report_failure, runs_trials=not self._port_sockets)
             if configuration.evaluates_attempts:
                 from dejima.server.workers.transport import WorkerTransport
 
