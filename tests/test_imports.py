@@ -54,14 +54,14 @@ SINGLE_DATABASE_MODULES = {
             "storage.snapshot_compaction",
             "storage.unmanaged_tables",
         ),
-        "tools.scratch",
+        "tools.scratch_sqlite",
         "verification.simulation",
     ),
     "postgresql": (
         # The relay, the service that it calls, and the workers that run it and the trials.
         *("frontends.postgresql_relay", "runtime.service", "server.service", "server.workers"),
         "proofs.plans.postgresql",
-        "tools.scratch",
+        "tools.scratch_postgresql",
     ),
 }
 """By back end, the packages and modules that may import it, because their job exists only for it."""

@@ -69,7 +69,7 @@ class _QueryBuilder:
         if call.name.lower() not in ("sum", "avg"):
             return call.name.lower() in ("count", "min", "max")
         argument = next(iter(call.expressions), None)
-        declared_type = self._types[argument.name] if isinstance(argument, exp.Column) else None
+        declared_type = self._types.get(argument.name) if isinstance(argument, exp.Column) else None
         return argument is not None and self._dialect.can_maintain_sum(declared_type)
 
     def build_row_query(self, outputs: list[exp.Expr], having: exp.Expr) -> str:
