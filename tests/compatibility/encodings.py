@@ -18,7 +18,7 @@ from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, 
 from dejima.config.publication import LevelOrder, Publication
 from dejima.engine.copies.row_hashes import build_key_hasher, build_row_hasher
 from dejima.engine.copies.table_images import TableImage
-from dejima.engine.interface import Step
+from dejima.engine.interface import Commit, Step
 from dejima.model.transactions import Statement
 from dejima.protocol.key_digests import KeyDigester
 from dejima.protocol.membership import groups
@@ -126,7 +126,11 @@ def compute_stored_values():
     with closing(open_database(alliance, config, MEMORY_URL, durable=False)) as database:
         for sql in WRITES:
             trial = database.run_trial([Step(statements=[Statement(sql)])])
-            values[f"locks of {sql}"] = sorted(f"{key!r} {mode}" for key, mode in trial.locks.items())
+            # A restart derives the rank keys from the operations, so a log need not have them.
+            locks = {key: mode for key, mode in trial.locks.items() if not key[0].endswith(" ranks")}
+            commit = Commit("", trial.steps[0].operations, [])
+            assert locks | database.list_missing_locks(locks, commit) == trial.locks
+            values[f"locks of {sql}"] = sorted(f"{key!r} {mode}" for key, mode in locks.items())
             values[f"operations of {sql}"] = msgspec.json.encode(trial.steps[0].operations).decode()
     return values
 

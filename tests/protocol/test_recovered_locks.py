@@ -1,5 +1,6 @@
 """An undecided attempt keeps its locks across a restart at which the peer finds other indexes."""
 
+import pytest
 from msgspec.structs import replace
 
 from dejima.backends.connect import MEMORY_URL, open_database
@@ -43,9 +44,10 @@ def run_local_write(scenario, sql):
     return scenario.wait_for_status(scenario.submit_transaction("b", SqlAction(sql), timeout_seconds=1.0))
 
 
-def test_read_through_a_new_index_waits_for_the_recovered_write():
+@pytest.mark.parametrize("operator", ["=", ">="])
+def test_read_through_a_new_index_waits_for_the_recovered_write(operator):
     scenario = restart_with_undecided_ride(NEW_INDEX)
-    count_sql = "INSERT INTO tally SELECT count(*) FROM ride WHERE value = {}"
+    count_sql = f"INSERT INTO tally SELECT count(*) FROM ride WHERE value {operator} {{}}"
     assert run_local_write(scenario, count_sql.format(6)) is Status.COMMITTED
     assert run_local_write(scenario, count_sql.format(5)) is not Status.COMMITTED
 
