@@ -40,6 +40,25 @@ def test_migration_is_checked_without_changing_the_database(tmp_path, script, ex
 
 
 @pytest.mark.parametrize(
+    ("script", "is_in_place"),
+    [
+        ("ALTER TABLE zone ADD COLUMN name text", True),
+        ("ALTER TABLE item ADD COLUMN x int DEFAULT 3; ALTER TABLE item ALTER x DROP DEFAULT", True),
+        ("CREATE TABLE stop (id int PRIMARY KEY, zone int REFERENCES zone)", False),
+        ("CREATE TABLE unrelated (id int PRIMARY KEY)", False),
+    ],
+)
+def test_only_a_migration_that_keeps_the_tables_is_applied_in_place(postgresql_url, script, is_in_place):
+    config = PeerConfig("a", "peer.toml", (Share("g", "item", VIEW),), SCHEMA)
+    with closing(open_database(ALLIANCE, config, postgresql_url, durable=False)) as database:
+        running_rules = config, database.get_catalog()
+    [verdict] = check_migration(
+        postgresql_url, ALLIANCE, replace(config, migration_sql=script), [], running_rules
+    )
+    assert (verdict.refusal, verdict.is_in_place) == ("", is_in_place)
+
+
+@pytest.mark.parametrize(
     "script",
     [
         "ALTER TABLE item ADD COLUMN x int, DROP value CASCADE, ADD value int DEFAULT 6",

@@ -21,6 +21,8 @@ from dejima.verification.bench.parameters import (
     GimletParameters,
     KeyDistribution,
     Load,
+    MaintenanceCase,
+    MaintenanceParameters,
     Parameters,
     Profile,
     SettingValues,
@@ -33,6 +35,7 @@ Interval = TypeVar("Interval", Burst, FaultWindow)
 app = typer.Typer(no_args_is_help=True, help="Run verified benchmarks.")
 
 GIMLET, CHAIN, LOAD = GimletParameters(), ChainParameters(), Load()
+MAINTENANCE = MaintenanceParameters(MaintenanceCase.ARCHIVE_BY_ID)
 MAX_BURST_FACTOR = 100
 SUSPENSION_TIMEOUT_SECONDS = 10.0
 PRODUCTION_SQL_FRACTION = 0.5
@@ -293,6 +296,35 @@ def run_large(
     from dejima.verification.bench.large import LargeParameters, run_large_benchmark
 
     report = run_large_benchmark(LargeParameters(rows, peers, cycle, database, _parse_settings(setting)))
+    save_report(report, json_file)
+    require_verified(report)
+
+
+@app.command("maintenance")
+def run_maintenance(
+    case: Annotated[MaintenanceCase, Argument(help="The work that runs beside the updates.")],
+    rows: Annotated[
+        int, Option(min=2, help="Rides at the app and at the dispatcher.")
+    ] = MAINTENANCE.row_count,
+    changed_rows: Annotated[
+        int, Option(min=1, help="Rides that are archived or updated.")
+    ] = MAINTENANCE.changed_row_count,
+    batch_rows: Annotated[
+        int, Option(min=1, help="Rides per archiving statement, or in the reader's range.")
+    ] = MAINTENANCE.batch_row_count,
+    rate: Annotated[float, Option(min=1, help="Updates of other rides per second.")] = MAINTENANCE.rate,
+    database: Database = MAINTENANCE.database,
+    setting: SettingTexts = None,
+    json_file: JsonFile = None,
+) -> None:
+    """Archive, read, update or alter a table at a dispatcher, while an app updates other rides."""
+    from dejima.verification.bench.display import require_verified, save_report
+    from dejima.verification.bench.maintenance import run_maintenance_benchmark
+
+    settings = _parse_settings(setting)
+    report = run_maintenance_benchmark(
+        MaintenanceParameters(case, rows, changed_rows, batch_rows, rate, database, settings)
+    )
     save_report(report, json_file)
     require_verified(report)
 

@@ -23,6 +23,7 @@ from dejima.engine.interface import (
     apply_in_order,
 )
 from dejima.engine.migrations.sources import has_sources
+from dejima.engine.migrations.steps import InPlaceMigration
 from dejima.engine.migrations.unlogged_tables import (
     parse_unlogged_marker,
     read_unlogged_tables,
@@ -70,6 +71,8 @@ class ManagedDatabase:
         self.url = ""
         """If set, the rows of the tables that become managed are logged."""
         self.on_tables_logged: Callable[[], None] = lambda: None
+        self.on_views_changing: Callable[[], None] = lambda: None
+        """Called before a migration that removes the views of the open adapter."""
         self.on_schema_checked: Callable[[], None] = lambda: None
         """Called within each job that may have accepted direct DDL."""
         self.create_migration_context: Callable[[], AbstractContextManager[PrepareAdapter | None]] = (
@@ -331,11 +334,21 @@ class ManagedDatabase:
         try:
             if commit.table_image:
                 self._apply_image(commit, position, now)
+            elif isinstance(commit, InPlaceMigration):
+                self._apply_in_place(commit, position, now)
             else:
                 with self.create_migration_context() as prepare_adapter:
                     self._apply_script(commit, position, now, prepare_adapter)
         finally:
             self.is_migrating = False
+
+    def _apply_in_place(self, commit: Commit, position: int, now: float) -> None:
+        """All writes wait, so read the catalog once instead of three times."""
+        self.on_views_changing()
+        self.adapter.apply_migration(commit, position, now)
+        self.position = position
+        self.close()
+        self.open_handle()
 
     def _apply_image(self, commit: Commit, position: int, now: float) -> None:
         self.close()

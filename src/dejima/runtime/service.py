@@ -78,6 +78,7 @@ class SessionService(Protocol):
         """Check, log and apply `script` like a migration.sql. It waits for the locks of all sessions.
 
         Refuse with the code "conflict" if a commit after `position` has changed what `read_locks` cover.
+        An empty script only starts the process that checks migrations, for which all writes would wait later.
         """
 
     async def get_outcome(self, idempotency_key: str) -> Outcome | None: ...

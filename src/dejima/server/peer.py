@@ -170,6 +170,7 @@ async def start_peer(
 
     create_service = RunningPeer if primary is None else partial(PrimaryService, primary)
     service = create_service(launch, peer, managed_database, driver, storage.history)
+    service.load_migration_checker = scans.load_migration_checker
     resources.callback(asyncio.create_task(service.watch_database()).cancel)
     if not storage.system.is_embedded:
         replies = watch_server_replies(managed_database)

@@ -97,6 +97,7 @@ class PeerStorage:
         self.managed_database = ManagedDatabase(self._open_adapter, launch.alliance, launch.peer)
         self.managed_database.url = launch.database_url
         self.managed_database.on_tables_logged = lambda: self._update_header(self.managed_database.adapter)
+        self.managed_database.on_views_changing = self._call_open_listeners
         # One closed segment is enough to have a segment in common with a mirror that missed a checkpoint.
         retained_count = RETAINED_SEGMENT_COUNT_WITHOUT_SNAPSHOT if launch.mirror == NO_MIRROR else 1
         # Only a SQLite member's mirror has a snapshot, which a rebuild stores again.
@@ -353,9 +354,12 @@ class PeerStorage:
                 if primary is not None and not self.system.is_embedded:
                     await primary.check_not_replaced()
 
-    def _open_adapter(self, alliance: Alliance, config: PeerConfig) -> "Adapter":
+    def _call_open_listeners(self) -> None:
         for listener in self.open_listeners:
             listener()
+
+    def _open_adapter(self, alliance: Alliance, config: PeerConfig) -> "Adapter":
+        self._call_open_listeners()
         url = self.database_url
         if self._is_database_known:
             url = self.managed_database.pin_url(url)

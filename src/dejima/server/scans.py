@@ -7,6 +7,8 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from dejima.backends.connect import check_migration, connect_snapshot, select_system
 from dejima.config.model import Alliance, PeerConfig, Share, SharedTable
 from dejima.engine.copies.read_snapshots import ConstraintQueries, ReadSnapshot, ViewQueries
@@ -68,6 +70,8 @@ class _FirstStartSnapshot(ReadSnapshot):
 
 
 SESSION_GRACE_SECONDS = 1.0
+CHECKER_IDLE_SECONDS = 30.0
+"""A checking process that was started for a session's DDL stays this long, also for its next migrations."""
 
 
 class _ChildScan:
@@ -75,6 +79,7 @@ class _ChildScan:
         self.result: Any = None
         self.is_closed = False
         self.demand = asyncio.Event()
+        self.on_result: Callable[[], None] = lambda: None
 
     def take_result(self) -> Any:
         if isinstance(self.result, ScanError):
@@ -144,6 +149,13 @@ class ChildScanRunner:
             self._abort_sessions_later(scan)
         return scan
 
+    def load_migration_checker(self, alliance: Alliance, on_loaded: Callable[[], None]) -> None:
+        """Start the child process, and call `on_loaded` once it has imported the modules of a check."""
+        config = replace(self._database.config, migration_sql=None, shares=())
+        scan = self._start_job(partial(check_migration, self._database_url, alliance, config, []))
+        scan.on_result = on_loaded
+        asyncio.get_running_loop().call_later(CHECKER_IDLE_SECONDS, scan.close)
+
     def _abort_sessions_later(self, check: object) -> None:
         """All writes wait for `check`, so no session may keep it waiting."""
 
@@ -176,6 +188,7 @@ class ChildScanRunner:
                 scan.result = await self._advance_job(scan, job)
             except (ScanError, OSError) as error:
                 scan.result = ScanError(str(error))
+            scan.on_result()
             self.schedule_poll()
             await scan.demand.wait()
         with suppress(ScanError, OSError):

@@ -5,13 +5,14 @@ import logging
 import re
 import uuid
 from collections.abc import Callable, Mapping
+from functools import partial
 from time import monotonic, time
 from typing import TYPE_CHECKING, TypeVar, TypeVarTuple, cast
 
 from msgspec.structs import replace
 
 from dejima.config.launch import Launch, PeerLaunch
-from dejima.config.model import Group
+from dejima.config.model import Alliance, Group
 from dejima.engine.commits.timelines import TimelineHistory
 from dejima.engine.copies.comparison import TableReport
 from dejima.engine.engine import Engine
@@ -80,6 +81,7 @@ class RunningPeer:
         """A standby will resolve the attempts that are open when this process stops."""
         self._next_probe_time = 0.0
         self.add_process_status: Callable[[PeerStatus], None] = lambda _: None
+        self.load_migration_checker: Callable[[Alliance, Callable[[], None]], None]
         self._commit_listeners: list[Callable[[], None]] = []
         self._announced_position = peer.position
         driver.poll_listeners.append(self._announce_commits)
@@ -115,6 +117,8 @@ class RunningPeer:
                 refusal = replace(refusal, status=Status.OVERLOADED, code="conflict")
             reply(Outcome(refusal.status, error=refusal) if cause else Outcome(Status.COMMITTED))
 
+        if not script:
+            return self.load_migration_checker(self.alliance, partial(send_outcome, ""))
         files, refusal = self._peer.reconfiguration.get_settled_files(), self._check_admission(None)
         if files is None or refusal is not None:
             refusal = refusal or self._create_refusal("not_ready", "is starting or installing other files")

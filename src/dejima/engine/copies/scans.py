@@ -95,6 +95,8 @@ class MigrationVerdict(NamedTuple):
     """For the change feed."""
     unmanaged_oids: Sequence[int] = ()
     """The existing tables that it changes, and that others may write. On SQLite, any reserves the file."""
+    is_in_place: bool = False
+    """Whether it can be applied as an `InPlaceMigration`."""
 
 
 class ScanRunner(Protocol):

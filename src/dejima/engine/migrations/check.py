@@ -42,7 +42,8 @@ def run_migration_check(
         edited_views = check.list_edited_views(views)
         events = list_events(inspector, check.logged_script, check.changed_tables)
         script = inspector.build_preamble(config.migration_sql) + check.logged_script
-        yield MigrationVerdict("", edited_views, script, events, check.unmanaged_oids)
+        is_in_place = running_rules is not None and not edited_views and check.keeps_tables(*running_rules)
+        yield MigrationVerdict("", edited_views, script, events, check.unmanaged_oids, is_in_place)
     except Exception as error:
         is_own_text = type(error) in (ConfigurationError, DejimaError)
         yield MigrationVerdict(str(error) if is_own_text else f"the database refuses it\n  {error}", [])
@@ -56,7 +57,18 @@ class _Check:
         recorded = inspector.record_migration(alliance, config)
         script, self.catalog, self.changed_tables, self.unmanaged_oids, unlogged_tables = recorded
         self.logged_script = script + build_unlogged_marker(unlogged_tables)
+        self._shares, self._has_unlogged_tables = config.shares, bool(unlogged_tables)
         self._constraints = list(_list_constraints(alliance, config, self.catalog, self.changed_tables))
+
+    def keeps_tables(self, config: PeerConfig, catalog: Catalog) -> bool:
+        """Return whether the migration keeps the tables and the shares of the running rules."""
+        return (
+            self._inspector.can_apply_in_place
+            and not (self.unmanaged_oids or self._has_unlogged_tables or self.catalog.partition_roots)
+            and sorted(map(repr, self._shares)) == sorted(map(repr, config.shares))
+            and self.catalog.management_reasons.keys() == catalog.management_reasons.keys()
+            and self.catalog.unmanaged_tables == catalog.unmanaged_tables
+        )
 
     def list_edited_views(self, views: list[MigrationView]) -> list[tuple[str, str]]:
         build_view_test = self._inspector.prepare_view_test(self._added_names)
@@ -101,7 +113,9 @@ class _Check:
     def _summarize_views(
         self, script: str, views: list[MigrationView], queries: list[str]
     ) -> list[dict[int, int]]:
-        with closing(self._inspector.open_snapshot(script if views else "")) as snapshot:
+        if not views:
+            return []
+        with closing(self._inspector.open_snapshot(script)) as snapshot:
             scans = [ViewScan(sql, view.definition) for view, sql in zip(views, queries, strict=True)]
             summaries = dict(snapshot.summarize_views(scans))
         return [summaries[index].digests for index in range(len(views))]

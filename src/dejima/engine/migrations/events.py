@@ -27,12 +27,14 @@ def list_events(inspector: SchemaInspector, script: str, tables: list[Table]) ->
 
     The feed of an omitted table does not continue, so its consumers load it again.
     """
+    if not tables:
+        return []
     events: list[Operation] = []
     byte_count, dialect = 0, inspector.dialect
     # The old rows come first, because the migration's locks would block their query.
     with closing(inspector.open_snapshot()) as snapshot:
         old_images = _read_tables(snapshot, dialect, tables)
-    with closing(inspector.open_snapshot(script if tables else "")) as snapshot:
+    with closing(inspector.open_snapshot(script)) as snapshot:
         new_images = _read_tables(snapshot, dialect, tables)
     for table, old, new in zip(tables, old_images, new_images, strict=True):
         if old is not None and new is not None:

@@ -16,6 +16,8 @@ class SchemaInspector(ABC):
     """Examines one member's database through connections of its own, and commits nothing."""
 
     dialect: Dialect
+    can_apply_in_place = False
+    """Whether an adapter that has the views of shares can apply a script."""
 
     @abstractmethod
     def open_snapshot(self, script: str = "") -> ReadSnapshot:

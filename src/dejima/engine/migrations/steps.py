@@ -30,6 +30,10 @@ class NewMigration(Commit):
     """A migration at its first apply, where no statement may be skipped. The log has a plain `Commit`."""
 
 
+class InPlaceMigration(NewMigration):
+    """It keeps the sets of managed and unmanaged tables, and the running shares still compile afterwards."""
+
+
 class Requirement(Enum):
     """What a replay does if a statement fails."""
 

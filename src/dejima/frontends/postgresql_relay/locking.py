@@ -69,7 +69,7 @@ class TransactionLocks:
         """The client has canceled its running request, whose wait for locks must fail."""
         self._refusal: Refusal | None = None
         self._aborts_on_refusal = False
-        self._service = service
+        self.service = service
         self._channel = channel
         self._database = database
         self._planner = database.planner
@@ -78,14 +78,14 @@ class TransactionLocks:
 
     def get_position(self) -> int:
         """Return the applied position. Call this before anything that may take a snapshot."""
-        position = self._service.get_position()
+        position = self.service.get_position()
         if self.snapshot_position is None:
             self.snapshot_position = position
         return position
 
     def open_session(self) -> int:
         if self.session_id is None:
-            self.session_id = self._service.begin_session(self._handle_reply, self.age_seconds)
+            self.session_id = self.service.begin_session(self._handle_reply, self.age_seconds)
         return self.session_id
 
     def take_session(self) -> int:
@@ -175,7 +175,7 @@ class TransactionLocks:
             merged = self.deferred.copy()
             merge_locks(merged, locks)
             locks, self.deferred, has_locked_rows = merged, {}, True
-        self.is_waiting = not self._service.acquire_statement_locks(
+        self.is_waiting = not self.service.acquire_statement_locks(
             self.open_session(), locks, read_position, self._handle_reply, timeout_seconds
         )
         self._channel.backend.abort_if_blocked = (
@@ -185,7 +185,7 @@ class TransactionLocks:
     def _abort_if_blocked(self) -> None:
         """Cancel the request, and abort if that refuses it. One that was only in transit is granted first."""
         self._aborts_on_refusal, self._channel.backend.abort_if_blocked = True, None
-        self._service.cancel_session_request(self.open_session())
+        self.service.cancel_session_request(self.open_session())
 
     async def _wait_for_grant(self) -> None:
         """Wait for the answer to the last request, and raise its refusal once.
@@ -205,7 +205,7 @@ class TransactionLocks:
 
     async def _withdraw_request(self, deferred: LockSet) -> NoReturn:
         """Cancel the running statement's request, which also carried the `deferred` locks of earlier ones."""
-        self._service.cancel_session_request(self.open_session())
+        self.service.cancel_session_request(self.open_session())
         while self.is_waiting:
             await self._channel.wait_for_event()
         if self.error is not None:
@@ -273,7 +273,7 @@ class TransactionLocks:
         self.deferred, self._channel.backend.abort_if_blocked = {}, None
         if self.session_id is not None:
             session_id, self.session_id, self.is_waiting = self.session_id, None, False
-            self._service.close_session(session_id)
+            self.service.close_session(session_id)
 
     async def _run_lookup(self, sql: str, key: tuple[Any, ...]) -> list[list[Any]]:
         backend = self._channel.backend

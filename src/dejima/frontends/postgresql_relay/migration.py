@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from functools import partial
 
 from dejima.backends.postgresql.schema.triggers import CONFIRMATION_SQL
 from dejima.backends.postgresql.sessions import recording
@@ -214,7 +215,13 @@ class Migration:
         return True
 
     async def _lock_peer(self) -> None:
+        """A transaction with locks cannot wait for the checking process: that could cost it a conflict."""
         self.is_unmanaged = False
+        load_checker = partial(self._locks.service.run_migration, "", read_locks={}, position=0)
+        if not self._locks.held:
+            await self._channel.wait_for_reply(load_checker)
+        elif self._locks.held.get(PEER_LOCK) != EXCLUSIVE:
+            load_checker(lambda _: None)
         await self._locks.acquire_locks({PEER_LOCK: EXCLUSIVE}, None)
 
     async def commit_in_backend(self) -> None:

@@ -14,7 +14,7 @@ from dejima.config.model import Alliance, PeerConfig
 from dejima.engine.copies.scans import MigrationVerdict, MigrationView, Scan, ScanError
 from dejima.engine.interface import Commit
 from dejima.engine.jobs import InstallShares, LogPartitions, Procedure, ReserveTables
-from dejima.engine.migrations.steps import NewMigration
+from dejima.engine.migrations.steps import InPlaceMigration, NewMigration
 from dejima.errors import ConfigurationError, TablesLockedError
 from dejima.model.changes import LockSet
 from dejima.protocol.clock import Clock
@@ -400,7 +400,8 @@ class Installer:
                 records[share.group] = replace(record, shares=shares)
         digests = self.record.migration_digests + _list_migration_digests(files)
         configuration = msgpack.encode([replace(self.record, migration_digests=digests), *records.values()])
-        commit = NewMigration("migration", list(verdict.events), [], configuration, verdict.logged_sql)
+        commit_type = InPlaceMigration if verdict.is_in_place else NewMigration
+        commit = commit_type("migration", list(verdict.events), [], configuration, verdict.logged_sql)
         self.record = replace(self.record, migration_digests=digests)
         request.is_migrated = True
         on_applied = partial(self._jobs.run_procedure, self._finish_installation(request))

@@ -162,3 +162,22 @@ def read_parameters(directory: Path) -> Parameters:
         raise BenchmarkError(f"{path} does not exist; create the directory with --generate-only")
     parameters: Parameters = msgspec.json.decode(path.read_bytes(), type=Parameters)
     return parameters
+
+
+class MaintenanceCase(StrEnum):
+    ARCHIVE_BY_ID = "archive-by-id"
+    ARCHIVE_BY_TIME = "archive-by-time"
+    IDLE_READER = "idle-reader"
+    BULK_UPDATE = "bulk-update"
+    ADD_COLUMN = "add-column"
+
+
+class MaintenanceParameters(Struct, frozen=True):
+    case: MaintenanceCase
+    row_count: int = 1_000_000
+    changed_row_count: int = 60_000
+    batch_row_count: int = 3_000
+    """Of each archiving statement, and of the reader's range."""
+    rate: float = 300.0
+    database: DatabaseKind = DatabaseKind.POSTGRESQL
+    settings: SettingValues = {}

@@ -22,6 +22,7 @@ _CLOCK_FUNCTIONS = frozenset(("now", "current_date", "current_time", "current_ti
 
 class PostgresqlSchemaInspector(SchemaInspector):
     dialect = POSTGRESQL_DIALECT
+    can_apply_in_place = True
 
     def __init__(self, url: str) -> None:
         self._url = url

@@ -1,0 +1,35 @@
+# The pause of a migration
+
+## Problem
+
+`ALTER TABLE account ADD COLUMN remark text` on the SQL port scans no view, but no write committed for 1.7 s, and the writes that had
+waited for a second were refused. The time did not depend on any table's size. A trace of `dejima bench maintenance add-column`, with that one statement:
+
+| Under the peer lock | Before, ms | Now, ms |
+|---|---:|---:|
+| The session's own statement and its script | 55 | 55 |
+| Starting the checking process, and its imports | 445 | 0 |
+| Recording the script, and compiling the rules against its result | 245 | 200 |
+| Finding the affected views, repeatability and feed events | 175 | 125 |
+| Opening the database without shares, before the script | 180 | 0 |
+| The script | 12 | 12 |
+| Opening it without shares, after the script | 180 | 0 |
+| Opening it with shares | 240 | 200 |
+| Afterwards, until the first commit: new trial connections and plans | 175 | 200 |
+| Longest pause of commits | 1,720 | 800 |
+
+## Changes
+
+- **The checking process starts before the session takes the lock** (490 ms), and stays for 30 s. `migration.sql` already did that. A transaction that holds
+  locks does not wait for the start, because it would lose a conflict after 200 ms.
+- **A script that keeps the sets of managed and unmanaged tables runs on the open adapter** (400 ms). The two openings without shares exist to
+  learn which tables the script has created or adopted. The check knows when there are none. The log has an ordinary migration, so a replay is unchanged.
+- No snapshot is opened to compare no views (25 ms).
+
+## What did not help, and what remains
+
+I expected one slow catalog query. An opening is 45 queries of at most 9 ms, two connections and the compilation, and the check is as diffuse: six connections and five runs of the script.
+
+Django's three statements, on a private table of a million rows, pause commits for about 1.0 s on a busy machine, because each recorded statement costs the check 30 ms.
+The remaining large step is to check the script while writes continue, under locks of only the tables that it touches, which would leave about 0.45 s. It is not built:
+the check's own table locks would block applies, which end such a connection, and the upgrade to the peer lock can deadlock (framework-migrations.md).
