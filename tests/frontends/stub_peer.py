@@ -182,6 +182,9 @@ class StubPeer:
     def open_reader(self):
         return StubReader(self)
 
+    def set_late_outcome_listener(self, listener):
+        self.on_late_outcome = listener
+
     def add_commit_listener(self, listener):
         self.listeners.append(listener)
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from itertools import count
 
+import httpx
 import psycopg
 import pytest
 from msgspec.structs import replace
@@ -14,16 +15,30 @@ from playwright.sync_api import expect, sync_playwright
 
 from dejima.client import Client, ClientError
 from dejima.config.model import Group
-from dejima.model.transactions import Outcome, Status
+from dejima.model.transactions import MemberReplies, Outcome, Status
+from dejima.protocol.interface import RejectionCount
 from tests.frontends.stub_peer import READ_TOKEN, WAIT_SECONDS, WRITE_TOKEN, StubPeer, create_refusal
 from tests.frontends.test_credentials import write_credentials
 from tests.support.alliances import create_item_alliance
+from tests.support.clusters import wait_until
 from tests.support.deployments import invoke_command
 from tests.support.replicas import REPLICAS, create_replicated_alliance, wait_until_in_sync
 from tests.support.storage import list_storage_parts
 
 OPENSSL_COMMAND = "openssl req -x509 -newkey rsa -nodes -days 5 -subj /CN=a -keyout short.pem -out short.pem"
 MARKUP = "<img src=x onerror=alert(1)>"
+BROKEN_WORDS_SCRIPT = """() => {
+  const words = [], nodes = document.createTreeWalker(document.body, NodeFilter.SHOW_TEXT);
+  while (nodes.nextNode()) {
+    for (const match of nodes.currentNode.data.matchAll(/\\w+/g)) {
+      const range = new Range();
+      range.setStart(nodes.currentNode, match.index);
+      range.setEnd(nodes.currentNode, match.index + match[0].length);
+      if (range.getClientRects().length > 1) words.push(match[0]);
+    }
+  }
+  return words;
+}"""
 
 
 @pytest.fixture(scope="module")
@@ -104,6 +119,89 @@ def test_timeline_explains_each_transaction_and_keeps_text_as_text(page, peer):
     expect(button).to_be_focused()
     assert "pool" in page.evaluate("getSelection().toString()")
     assert page.locator("img").count() == 0
+
+
+def test_list_that_a_click_has_paused_says_so_until_it_is_resumed(page, peer):
+    record_outcome(peer, Outcome(Status.COMMITTED, "t1"))
+    sign_in(page, url=peer.url)
+    transactions, resume_button = page.locator("#transactions"), page.get_by_role("button", name="Paused")
+    transactions.get_by_role("button", name="t1").click()
+    expect(resume_button).to_be_visible()
+
+    record_outcome(peer, Outcome(Status.COMMITTED, "t2"))
+    peer.status.position = 1234
+    expect(page.locator("#summary")).to_contain_text("1,234")
+    expect(transactions).not_to_contain_text("t2")
+    resume_button.click()
+    expect(transactions).to_contain_text("t2")
+    expect(resume_button).to_have_count(0)
+
+
+@pytest.mark.parametrize("width", [320, 540, 1000])
+def test_narrow_window_breaks_no_word(page, peer, width):
+    transaction_id = "dispatcher_north-12-1234567.12"
+    replies = MemberReplies("fleet", 1.0, [("fleet", 1.1, 0), ("dispatcher_north", 2.5, 0)])
+    refusal = create_refusal(Status.REJECTED, message="the fare exceeds the agreed maximum for passengers")
+    record_outcome(peer, replace(refusal, transaction_id=transaction_id, replies=replies))
+    peer.status.incoming_rejections = [RejectionCount("rule_rejected", "no vehicle is available", 1234)]
+    page.set_viewport_size({"width": width, "height": 700})
+    sign_in(page, url=peer.url)
+
+    expect(page.locator("#timeline")).to_contain_text("dispatcher_north (slowest)1,500 ms1,400 msnone")
+    expect(page.locator("#rejections")).to_contain_text("1,234rule_rejectedno vehicle is available")
+    assert page.evaluate(BROKEN_WORDS_SCRIPT) == []
+    assert page.evaluate("document.documentElement.scrollWidth") <= width
+
+
+def test_pending_write_names_the_member_that_it_awaits_and_later_shows_its_outcome(page, peer):
+    replies = MemberReplies("fleet", 1.0, [("fleet", 1.1, 0), ("dispatcher", 1.2, 0)], 1.3, [("fleet", 1.4)])
+    peer.outcomes.append(Outcome(Status.PENDING, "p1", replies=replies))
+    body = {"statements": [{"sql": "UPDATE cab"}]}
+    httpx.post(f"{peer.url}/v1/transactions", json=body, headers={"Authorization": f"Bearer {WRITE_TOKEN}"})
+    sign_in(page, url=peer.url)
+    page.get_by_label("Transaction id").fill("p1")
+    expect(page.locator("#timeline")).to_contain_text(re.compile(r"p1 pending.*dispatcher \(slowest\).*none"))
+
+    peer.call_on_loop(peer.on_late_outcome, Outcome(Status.COMMITTED, "t1", pending_id="p1"))
+    expect(page.locator("#timeline")).to_contain_text("t1 committed (first answered pending)")
+    for name in ("transactions", "slow-transactions"):
+        expect(page.locator(f"#{name}")).to_contain_text("t1committed")
+
+
+def test_real_peers_report_members_rejections_and_late_outcomes(page, start_alliance):
+    alliance = create_item_alliance("ab", "bc", unreachable_timeout_ms=60_000)
+    alliance.get_share("c", "bc")["reject"] = [{"when": "new.value < 0", "message": "negative value"}]
+    cluster = start_alliance(alliance)
+    entry, witnesses = cluster.manifest.peers["a"], list(cluster.manifest.witnesses)
+    assert cluster.submit_transaction("a", "UPDATE item SET value = -1")["status"] == "rejected"
+    metric = 'dejima_incoming_rejections_total{code="rule_rejected",rule="negative value"} 1'
+    wait_until(lambda: metric in cluster.send_request("c", "GET", "/metrics").text)
+
+    def get_timeline(transaction_id):
+        return cluster.send_request("a", "GET", f"/v1/timelines/{transaction_id}").json()
+
+    def submit_increment(**options):
+        return cluster.submit_transaction("a", "UPDATE item SET value = value + 1", **options)
+
+    members = get_timeline(submit_increment()["transaction_id"])["members"]
+    assert [each["name"] for each in members if None not in each.values()] == ["a", "b", "c"]
+    assert get_timeline("unknown")["error"]["code"] == "unknown_transaction"
+
+    for witness in witnesses:
+        cluster.pause_node(witness)
+    pending_id = wait_until(
+        lambda: (
+            (outcome := submit_increment(timeout_ms=500))["status"] == "pending" and outcome["transaction_id"]
+        )
+    )
+    sign_in(page, entry.token, entry.http_url)
+    page.get_by_label("Transaction id").fill(pending_id)
+    expect(page.locator("#timeline")).to_contain_text(f"{pending_id} pending")
+    for witness in witnesses:
+        cluster.resume_node(witness)
+    expect(page.locator("#timeline")).to_contain_text("(first answered pending)")
+    assert get_timeline(get_timeline(pending_id)["transaction_id"])["pending_id"] == pending_id
+    assert "slow_write" in [each["event"] for each in cluster.read_log("a")]
 
 
 def test_many_groups_are_legible_on_a_phone_with_the_failed_one_first(page, peer):

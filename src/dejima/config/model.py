@@ -204,6 +204,8 @@ class PeerConfig(Struct, frozen=True):
     """The tables that a PostgreSQL function reads or writes, where its text does not show them."""
     http_workers: int | None = None
     """The number of child processes that serve the HTTP port. None leaves it to `PeerLaunch.http_workers`."""
+    slow_write_ms: Annotated[int, Meta(ge=1)] = 250
+    """A write that takes this long is logged with its timeline."""
     trial_workers: Annotated[int, Meta(ge=0, le=MAX_TRIAL_WORKERS)] | None = None
     """The number of child processes that run trials. None leaves it to `PeerLaunch.trial_workers`."""
     http_address: str = "127.0.0.1:7480"

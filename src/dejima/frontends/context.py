@@ -12,7 +12,7 @@ from dejima.frontends.certificate import ClientCertificate, load_tls_context
 from dejima.frontends.monitor import TransactionMonitor
 from dejima.frontends.queries import QueryCounts, QueryExecutor
 from dejima.frontends.tokens import TokenSet
-from dejima.model.transactions import Outcome, Refusal
+from dejima.model.transactions import Outcome
 from dejima.runtime.service import DataService, PeerService, SessionService
 
 CancelKey = tuple[int, bytes]
@@ -67,7 +67,8 @@ class ApiContext(DataContext):
 
     def __init__(self, service: PeerService, launch: PeerLaunch) -> None:
         super().__init__(service, launch)
-        self.monitor = TransactionMonitor()
+        self.monitor = TransactionMonitor(lambda: service.alliance.groups.values(), launch.peer.slow_write_ms)
+        service.set_late_outcome_listener(self.monitor.record_late_outcome)
         self.query_counts: dict[object, QueryCounts] = {self.queries: self.queries.counts}
         """One entry for this process, and one for each present or former HTTP worker."""
 
@@ -95,10 +96,3 @@ def decode_idempotency_key(key: bytes) -> str:
         return key.decode()
     except UnicodeDecodeError:
         raise InvalidRequestError("invalid_idempotency_key", "the idempotency key is not UTF-8") from None
-
-
-def format_refusal(refusal: Refusal) -> str:
-    """Return the message for this member's own clients, who may see its database's error text."""
-    if refusal.detail in refusal.message:
-        return refusal.message
-    return f"{refusal.message}: {refusal.detail}"

@@ -1,5 +1,6 @@
 """What a client submits and what it gets back, independent of the client protocol."""
 
+from collections.abc import Container
 from contextlib import suppress
 from enum import StrEnum
 from typing import Any
@@ -78,6 +79,13 @@ class Refusal(Struct, frozen=True, omit_defaults=True, gc=False):
     """Of the client's statement that failed, if the transaction has several."""
 
 
+def format_refusal(refusal: Refusal) -> str:
+    """Return the message for this member's own clients, who may see its database's error text."""
+    if refusal.detail in refusal.message:
+        return refusal.message
+    return f"{refusal.message}: {refusal.detail}"
+
+
 class RefusalError(DejimaError):
     def __init__(self, refusal: Refusal) -> None:
         super().__init__(refusal.message)
@@ -102,6 +110,30 @@ class AmendedRow(Struct, gc=False):
     """The member that set each amended column."""
 
 
+class MemberReplies(Struct, array_like=True, gc=False):
+    """When the replies to one attempt reached its coordinator, by that peer's clock."""
+
+    coordinator: str
+    start_time: float
+    votes: list[tuple[str, float, int]] = []
+    """The sender, the time and the `step_mask` of each vote that no lock has blocked."""
+    decision_time: float = 0.0
+    confirmations: list[tuple[str, float]] = []
+    awaited_members: tuple[str, ...] = ()
+    """Those that the attempt waited for when it failed."""
+
+    def select_members(self, members: Container[str]) -> "MemberReplies":
+        """Return the replies of `members`, with times that count from the start."""
+        start = self.start_time
+        return MemberReplies(
+            self.coordinator,
+            0.0,
+            [(name, time - start, 0) for name, time, _ in self.votes if name in members],
+            self.decision_time - start,
+            [(name, time - start) for name, time in self.confirmations if name in members],
+        )
+
+
 class Outcome(Struct, omit_defaults=True, gc=False):
     status: Status
     transaction_id: str = ""
@@ -115,3 +147,7 @@ class Outcome(Struct, omit_defaults=True, gc=False):
     amendments: tuple[AmendedRow, ...] = ()
     is_repetition: bool = False
     """Set only for a session whose idempotency key already had a transaction, so its own was discarded."""
+    replies: MemberReplies | None = None
+    """To the write's last attempt. Like `timeline`, they are not stored."""
+    pending_id: str = ""
+    """The `transaction_id` with which a client of this write was told `pending`."""

@@ -350,6 +350,7 @@ class PeerAssembly(AttemptHost):
             messages.Floor: self._order.handle_floor,
             messages.Decision: self._attempts.handle_decision,
             messages.Finished: self._attempts.handle_finished,
+            messages.Rejected: self._transactions.handle_rejected,
             messages.Query: self._coordinator.handle_query,
             messages.Stalled: self._resolver.handle_stalled,
             messages.AdmissionLimit: self._transactions.admission.handle_limit,

@@ -114,6 +114,13 @@ class PendingCommit(Struct):
     awaited_members: list[str]
 
 
+class RejectionCount(Struct):
+    code: str
+    rule: str
+    """The message of a `reject` rule, or "" for any other code."""
+    count: int
+
+
 class PeerStatus(Struct):
     """A snapshot for operators. It holds only what this member may know."""
 
@@ -162,6 +169,8 @@ class PeerStatus(Struct):
     """The evicted members of each dissolved group whose rows refuse the changes of other members."""
     pending_commits: list[PendingCommit] = []
     """Those that are older than a second."""
+    incoming_rejections: list[RejectionCount] = []
+    """The writes of other members that this one has rejected since its start, the most frequent first."""
     release: str = ""
     protocol_level: int = 0
     """The level that is in effect at this peer."""

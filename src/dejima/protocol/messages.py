@@ -14,7 +14,7 @@ from dejima.config.levels import MIN_PROTOCOL_LEVEL
 from dejima.engine.copies.range_digests import KeyRanges, RangeSummary
 from dejima.engine.keys.key_changes import KeyHistory
 from dejima.model.changes import Row, RowChange, RowUpdate, SideEffect
-from dejima.model.transactions import Refusal
+from dejima.model.transactions import MemberReplies, Refusal
 from dejima.protocol.consensus.witness_messages import WitnessMessage
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.recovery_messages import RecoveryMessage
@@ -221,6 +221,16 @@ class Finished(_Message, tag=5):
     number: int
     steps: tuple[int, ...] = ()
     """If not empty, it committed, and only these steps are known to be applied everywhere."""
+    replies: dict[int, MemberReplies] | None = None
+    """By transferred write of the receiver that this reports, the replies of the members that it reached."""
+
+
+class Rejected(_Message, tag=38):
+    """A write of the sender's client has ended with a rejection by the receiver, which counts it."""
+
+    code: str
+    rule: str
+    """The message of a `reject` rule, or "" for any other code."""
 
 
 class Unavailable(_Message, tag=28):
@@ -535,6 +545,7 @@ Message = (
     | Decision
     | Confirm
     | Finished
+    | Rejected
     | Unavailable
     | Query
     | Wound

@@ -62,6 +62,10 @@ class Peer(PeerAssembly):
         """Tell by which clock the database expires results, unless it is the wall time."""
         self._digest_store.read_retention_time = read_time
 
+    def set_late_outcome_listener(self, listener: ReplyCallback) -> None:
+        """Reply to `listener` with the outcome of each write that a client was told is `pending`."""
+        self._transactions.on_late_outcome = listener
+
     def discard_when_ready(self, transaction_ids: Iterable[str]) -> None:
         """Roll back prepared transactions without a log record, once the log is known to be complete."""
         self._unlogged_prepared_ids += transaction_ids

@@ -9,7 +9,7 @@ from dejima.protocol.clock import TICK_SECONDS, Clock
 from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.contention.hot_keys import HotKeys
 from dejima.protocol.identifiers import format_attempt_id
-from dejima.protocol.interface import PeerStatus, PendingCommit
+from dejima.protocol.interface import PeerStatus, PendingCommit, RejectionCount
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.absent_member_table import AbsentMemberTable
@@ -101,6 +101,9 @@ def create_status(
         nodes_with_database_problem=links.list_database_problems(),
         silent_nodes=detector.list_silent(),
         absent_members=dict(absent_members.stored_reasons),
+        incoming_rejections=[
+            RejectionCount(code, rule, count) for (code, rule), count in transactions.rejections.most_common()
+        ],
         pending_commits=[
             each
             for each in _iterate_pending_commits(name, clock, order, delivery, transactions)

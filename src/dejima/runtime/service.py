@@ -143,6 +143,9 @@ class PeerService(DataService, SessionService, Protocol):
     async def verify_groups(self, groups: dict[str, Group]) -> list[TableReport]:
         """Compare the members' copies of `groups` at one position of the global order."""
 
+    def set_late_outcome_listener(self, listener: ReplyCallback) -> None:
+        """Call `listener` with the outcome of each write that was answered `pending`. See `pending_id`."""
+
     def add_commit_listener(self, listener: Callable[[], None]) -> None:
         """Call `listener` whenever the applied position has advanced."""
 

@@ -253,6 +253,9 @@ class RunningPeer:
     ) -> list[TableReport]:
         return await self._verifier.verify_groups(groups, is_background=is_background)
 
+    def set_late_outcome_listener(self, listener: ReplyCallback) -> None:
+        self._peer.set_late_outcome_listener(listener)
+
     def add_commit_listener(self, listener: Callable[[], None]) -> None:
         self._commit_listeners.append(listener)
 

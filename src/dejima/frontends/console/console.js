@@ -153,10 +153,12 @@ function createNodeBadge(name) {
   return isKnown ? createBadge(name, isReachable(name)) : createElement("span", { class: "muted" }, `? ${name}`);
 }
 
-function renderTable(id, headings, rows) {
+function createRows(headings, rows) {
   const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, ...[cell].flat())));
-  setChildren(id, [createRow("th", rows.length ? headings : ["None"]), ...rows.map((row) => createRow("td", row))]);
+  return [createRow("th", rows.length ? headings : ["None"]), ...rows.map((row) => createRow("td", row))];
 }
+
+const renderTable = (id, headings, rows) => setChildren(id, createRows(headings, rows));
 
 function renderHealth() {
   const { status, members } = overview;
@@ -178,18 +180,36 @@ function renderHealth() {
     .map((group) => [createBadge(group, isWritable(group)), members[group].filter((name) => name !== overview.peer).map(createNodeBadge)]));
 }
 
-/** Both lists stand still while the operator selects text or has the focus in them. */
+/** A list stands still while the operator selects text or has the focus in it, and then says so. */
+function renderList(id, headings, rows) {
+  const isPaused = isInUse(id);
+  document.querySelector(`.resume[value="${id}"]`).hidden = !isPaused;
+  if (!isPaused) renderTable(id, headings, rows);
+}
+
 function renderTransactions() {
+  const headings = ["Time", "Transaction", "Status"];
   const describe = ({ time, transaction_id: id, status }) =>
-    [formatTime(time), id ? createElement("button", { value: id }, id) : "(not started)", status];
-  if (!isInUse("transactions")) {
-    renderTable("transactions", ["Time", "Transaction", "Status", "Latency"],
-      overview.transactions.map((each) => [...describe(each), formatDuration(each.seconds)]));
-  }
-  if (!isInUse("refusals")) {
-    renderTable("refusals", ["Time", "Transaction", "Status", "Peer", "Message"],
-      overview.refusals.map((each) => [...describe(each), each.error.peer, each.error.message]));
-  }
+    [formatTime(time), id ? createElement("button", { value: id }, id) : "(no id)", status];
+  const formatLatency = (each) => createElement("span", {}, formatDuration(each.seconds));
+  renderList("transactions", [...headings, "Latency"], overview.transactions.map((each) => [...describe(each), formatLatency(each)]));
+  renderList("slow-transactions", [...headings, "Latency", "Slowest"],
+    overview.slow_transactions.map((each) => [...describe(each), formatLatency(each), each.slowest_member ?? "–"]));
+  renderList("refusals", [...headings, "Peer", "Message"],
+    overview.refusals.map((each) => [...describe(each), each.error.peer, each.error.message]));
+  setChildren("slow-limit", [`${formatDuration(overview.slow_write_seconds)} or more`]);
+  renderTable("rejections", ["Count", "Code", "Rule"],
+    overview.status.incoming_rejections.map(({ count, code, rule }) => [formatNumber(count), code, rule]));
+}
+
+function createMemberTable({ members, slowest_member: slowestMember }) {
+  const formatReply = (seconds) => createElement("span", {}, seconds === null ? "none" : formatDuration(seconds));
+  const rows = members.map((member) => [
+    member.name === slowestMember ? createElement("span", { class: "secondary" }, `${member.name} (slowest)`) : member.name,
+    ...[member.vote_seconds, member.added_seconds, member.confirmation_seconds].map(formatReply),
+  ]);
+  const table = createElement("table", {}, ...createRows(["Member", "Vote", "Added", "Confirmation"], rows));
+  return createElement("div", { class: "overflow" }, table);
 }
 
 function renderTimeline(transactionId) {
@@ -201,19 +221,18 @@ function renderTimeline(transactionId) {
       : "Select a transaction.";
     return setChildren("timeline", [createElement("p", { class: "muted" }, text)]);
   }
-  const { timeline, seconds, error } = transaction;
-  const spans = [
-    ["total", 0, seconds],
-    ...timeline.slice(1).map((end, index) => [overview.phases[index], timeline[index] - timeline[0], Math.max(0, end - timeline[index])]),
-  ];
-  const scale = 100 / Math.max(...spans.map(([, start, duration]) => start + duration));
+  const { phases, seconds, error, pending_id: pendingId } = transaction;
+  const spans = [{ name: "total", start_seconds: 0, seconds }, ...phases];
+  const scale = 100 / Math.max(...spans.map((span) => span.start_seconds + span.seconds));
+  const cause = error ? ` at ${error.peer}: ${error.message}` : "";
   setChildren("timeline", [
-    createElement("p", {}, `${transaction.transaction_id} ${transaction.status}${error ? ` at ${error.peer}: ${error.message}` : ""}`),
-    ...spans.map(([name, start, duration], index) => createElement("div", { class: "phase" },
-      createElement("span", { class: "muted" }, name),
+    createElement("p", {}, `${transaction.transaction_id} ${transaction.status}${cause}${pendingId ? " (first answered pending)" : ""}`),
+    ...spans.map((span, index) => createElement("div", { class: "phase" },
+      createElement("span", { class: "muted" }, span.name),
       createElement("svg", { height: 20, class: index ? "primary" : "muted" },
-        createElement("rect", { x: `${start * scale}%`, width: `${Math.max(0.3, duration * scale)}%`, height: 20, rx: 2 })),
-      createElement("span", {}, formatDuration(duration)))),
+        createElement("rect", { x: `${span.start_seconds * scale}%`, width: `${Math.max(0.3, span.seconds * scale)}%`, height: 20, rx: 2 })),
+      createElement("span", {}, formatDuration(span.seconds)))),
+    ...(transaction.members.length ? [createMemberTable(transaction)] : []),
   ]);
 }
 
@@ -295,8 +314,15 @@ getElement("sign-in").addEventListener("submit", (event) => {
 getElement("sign-out").addEventListener("click", () => signOut());
 getElement("search").addEventListener("input", pollPeer);
 getElement("dashboard").addEventListener("click", ({ target }) => {
-  if (!target.matches("td button")) return;
-  getElement("search").value = target.value;
+  if (target.matches(".resume")) {
+    getSelection().removeAllRanges();
+    document.activeElement.blur();
+  } else if (target.matches("td button")) {
+    getElement("search").value = target.value;
+  } else {
+    return;
+  }
+  renderTransactions();
   pollPeer();
 });
 document.addEventListener("visibilitychange", pollPeer);

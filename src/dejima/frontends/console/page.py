@@ -9,14 +9,12 @@ from itertools import islice
 from string import Template
 from urllib.parse import parse_qsl
 
-from msgspec.structs import asdict
-
 from dejima.frontends.context import ApiContext
 from dejima.frontends.findings import list_notices, list_problems
 from dejima.frontends.http.bodies import encode_json
 from dejima.frontends.http.exchange import Request, Responder
-from dejima.frontends.http.responses import AUTHENTICATE_HEADER, describe_refusal, format_head
-from dejima.frontends.monitor import BUCKET_BOUNDS_SECONDS, PHASES, TransactionRecord
+from dejima.frontends.http.responses import AUTHENTICATE_HEADER, format_head
+from dejima.frontends.monitor import BUCKET_BOUNDS_SECONDS
 
 LISTED_TRANSACTION_COUNT = 7
 
@@ -43,6 +41,7 @@ def encode_overview(context: ApiContext, request: Request) -> bytes:
     service, monitor, status = context.service, context.monitor, context.service.get_status()
     monitor.count_records()
     latest = list(islice(reversed(monitor.recent_transactions), LISTED_TRANSACTION_COUNT))
+    slowest = list(islice(reversed(monitor.slow_transactions), LISTED_TRANSACTION_COUNT))
     transaction_id = dict(parse_qsl(request.target.partition(b"?")[2].decode("latin-1"))).get("transaction")
     transaction_id = transaction_id or next(
         (each.transaction_id for each in latest if each.transaction_id), ""
@@ -63,17 +62,14 @@ def encode_overview(context: ApiContext, request: Request) -> bytes:
         "notices": list(list_notices(service.name, status)),
         "bucket_bounds": BUCKET_BOUNDS_SECONDS,
         "bucket_counts": {status: histogram.bucket_counts for status, histogram in monitor.latencies.items()},
-        "phases": PHASES,
-        "transactions": list(map(_describe_transaction, latest)),
-        "refusals": list(map(_describe_transaction, reversed(monitor.recent_refusals))),
-        "selected_transaction": selected and _describe_transaction(selected),
+        "transactions": list(map(monitor.describe_record, latest)),
+        "slow_transactions": list(map(monitor.describe_record, slowest)),
+        "slow_write_seconds": monitor.slow_write_seconds,
+        "refusals": list(map(monitor.describe_record, reversed(monitor.recent_refusals))),
+        "selected_transaction": selected and monitor.describe_record(selected),
         "retained_count": len(monitor.recent_transactions),
     }
     return encode_json(overview)
-
-
-def _describe_transaction(record: TransactionRecord) -> dict[str, object]:
-    return asdict(record) | {"error": record.error and describe_refusal(record.error)}
 
 
 @cache

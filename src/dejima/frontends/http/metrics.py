@@ -28,6 +28,14 @@ class PeerCollector(Collector):
         yield from self._collect_client_metrics()
         yield from self._collect_gauges(status)
         yield from self._collect_availability(status)
+        refusals = CounterMetricFamily(
+            "dejima_incoming_rejections",
+            "Other members' writes that this one rejected.",
+            labels=["code", "rule"],
+        )
+        for each in status.incoming_rejections:
+            refusals.add_metric([each.code, each.rule], each.count)
+        yield refusals
         yield _create_family(
             CounterMetricFamily, "protocol_events", "Protocol events.", "event", status.counters
         )

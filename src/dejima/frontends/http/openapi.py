@@ -17,6 +17,7 @@ from dejima.frontends.http.bodies import (
     VerificationBody,
 )
 from dejima.frontends.http.responses import HTTP_STATUS_CODES, RefusalBody
+from dejima.frontends.timelines import TimelineBody
 from dejima.model.transactions import Status
 from dejima.protocol.interface import PeerStatus
 
@@ -32,6 +33,7 @@ BODY_TYPES = (
     CommitBody,
     PeerStatus,
     VerificationBody,
+    TimelineBody,
     TimingsBody,
     ReleaseBody,
     MaintenanceBody,
@@ -128,6 +130,15 @@ def _describe_monitoring_paths() -> Json:
     return {
         "/v1/status": _describe_path("getStatus", "Get group health and blocked work.", {200: status}),
         "/v1/timings": _describe_path("getTimings", "Get the durations of phases.", {200: timings}),
+        "/v1/timelines/{transaction_id}": _describe_path(
+            "getTimeline",
+            "Get the phases of a recent write, and the times of each member's replies.",
+            {
+                200: _describe_body("The timeline of the write's last attempt.", TimelineBody),
+                404: _describe_body("No recent write of this peer's clients has this id.", RefusalBody),
+            },
+            {"name": "transaction_id", "in": "path", "required": True, "schema": {"type": "string"}},
+        ),
         "/metrics": _describe_path("getMetrics", "Get metrics.", {200: metrics}),
         "/health": {"get": {"operationId": "getHealth", "security": [], "responses": health}},
     }

@@ -4,8 +4,7 @@ from http import HTTPStatus
 
 import msgspec
 
-from dejima.frontends.context import format_refusal
-from dejima.model.transactions import Refusal, Status
+from dejima.model.transactions import Refusal, Status, format_refusal
 
 HTTP_STATUS_CODES = {
     Status.COMMITTED: 200,

@@ -27,6 +27,7 @@ from dejima.frontends.tokens import READ_ACCESS, WRITE_ACCESS
 from dejima.model.transactions import Outcome, Refusal, Statement, StatementResult, Status
 
 OUTCOME_PREFIX = b"/v1/transactions/"
+TIMELINE_PREFIX = b"/v1/timelines/"
 _QUOTED_KEY_PATTERN = re.compile(rb'"((?:[^"\\]|\\["\\])*)"')
 
 Route = tuple[bytes, int, RequestHandler]
@@ -78,7 +79,7 @@ class Router:
 
     def _find_route(self, target: bytes) -> Route | None:
         path = target.partition(b"?")[0]
-        return self._routes.get(OUTCOME_PREFIX if path.startswith(OUTCOME_PREFIX) else path)
+        return self._routes.get(next(filter(path.startswith, (OUTCOME_PREFIX, TIMELINE_PREFIX)), path))
 
     def _send_error(self, connection: Responder, head: bytes, code: str, message: str) -> None:
         refusal = Refusal(Status.INVALID, code, message, self._service.name)

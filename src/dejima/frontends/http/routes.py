@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Coroutine
 from functools import partial
-from urllib.parse import unquote_to_bytes
+from urllib.parse import unquote, unquote_to_bytes
 
 from dejima.frontends.console import page as console
 from dejima.frontends.context import ApiContext, decode_idempotency_key
@@ -17,7 +17,7 @@ from dejima.frontends.http.responses import (
     STATUS_HEADS,
     format_head,
 )
-from dejima.frontends.http.router import OUTCOME_PREFIX, Router
+from dejima.frontends.http.router import OUTCOME_PREFIX, TIMELINE_PREFIX, Router
 from dejima.frontends.http.verify import VerifyEndpoint
 from dejima.frontends.tokens import NO_ACCESS, READ_ACCESS, WRITE_ACCESS
 from dejima.model.transactions import Refusal, Status
@@ -40,6 +40,7 @@ class PeerRouter(Router):
             OUTCOME_PREFIX: (b"GET", READ_ACCESS, self._send_stored_outcome),
             b"/v1/status": (b"GET", READ_ACCESS, partial(self._probe_first, self._send_status)),
             b"/v1/timings": (b"GET", READ_ACCESS, self._send_timings),
+            TIMELINE_PREFIX: (b"GET", READ_ACCESS, self._send_timeline),
             b"/v1/changes": (b"GET", READ_ACCESS, ChangeFeed(context).open_stream),
             b"/v1/verify": (b"GET", READ_ACCESS, VerifyEndpoint(context).start_verification),
             b"/v1/release": (b"POST", WRITE_ACCESS, self._release_group),
@@ -125,6 +126,14 @@ class PeerRouter(Router):
         monitor.count_records()
         body = bodies.TimingsBody({**self._service.get_timings(), "origin": dict(monitor.phase_counts)})
         connection.send_response(OK_HEAD, bodies.encode_json(body))
+
+    def _send_timeline(self, connection: Responder, request: Request) -> None:
+        quoted_id = request.target.partition(b"?")[0].removeprefix(TIMELINE_PREFIX)
+        monitor, transaction_id = self._context.monitor, unquote(quoted_id)
+        if not transaction_id or (record := monitor.find_transaction(transaction_id)) is None:
+            message = "no recent transaction of this peer's clients has this id"
+            return self._send_error(connection, NOT_FOUND_HEAD, "unknown_transaction", message)
+        connection.send_response(OK_HEAD, bodies.encode_json(monitor.describe_record(record)))
 
     def _send_metrics(self, connection: Responder, request: Request) -> None:
         from dejima.frontends.http.metrics import (

@@ -3,8 +3,7 @@
 from pygwire.messages import ErrorResponse
 
 from dejima.errors import DejimaError
-from dejima.frontends.context import format_refusal
-from dejima.model.transactions import Outcome, Refusal, Status
+from dejima.model.transactions import Outcome, Refusal, Status, format_refusal
 from dejima.runtime.service import TakeoverRefusal
 
 TRANSACTION_RESOLUTION_UNKNOWN = "08007"

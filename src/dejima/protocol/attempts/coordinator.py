@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from dejima.engine.interface import Trial
-from dejima.model.transactions import Refusal
+from dejima.model.transactions import MemberReplies, Refusal
 from dejima.protocol.attempts.amendments import RoundGrants
 from dejima.protocol.attempts.coordinator_state import (
     AbortReason,
@@ -172,7 +172,8 @@ class Coordinator:
                 self._locks.transfer(transaction.session, participation)
                 participation.connection_id = captured.connection_id
                 participation.needs_prepare = captured.needs_prepare or captured.has_unmanaged_reads
-        attempt = self.collecting[number] = CoordinatorState(participation, policy)
+        replies = MemberReplies(self._roster.name, self._clock.now)
+        attempt = self.collecting[number] = CoordinatorState(participation, policy, replies)
         return attempt
 
     def start_attempt(
@@ -205,6 +206,8 @@ class Coordinator:
         )
         self._floors.complete_header(attempt)
         participation.start_tick = self._clock.tick
+        for transaction in participation.transactions.values():
+            transaction.replies = attempt.replies
         if participation.trace:
             participation.trace.votes = ReplyTrace(self._clock)
 
@@ -377,6 +380,8 @@ class Coordinator:
         del self.collecting[attempt.participation.header.number]
         if not isinstance(reason, Diverted):
             self._outbox.counters["aborted_attempts"] += 1
+        if isinstance(reason, Failed) and attempt.participation.header.batch is None:
+            attempt.replies.awaited_members = tuple(self._list_awaited_peers(attempt))
         self._announce_abort(attempt, reason)
 
     def _announce_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:
@@ -407,6 +412,8 @@ class Coordinator:
         if self._clock.now - attempt.participation.start_time > _LATE_VOTE_SECONDS:
             self._links.sample_node(sender)
         attempt.record_vote(sender, vote, self._groups)
+        if vote.vote_type is not VoteType.BLOCKED:
+            attempt.replies.votes.append((sender, self._clock.now, vote.step_mask))
         if (trace := attempt.participation.trace) and trace.votes:
             trace.votes.add_reply(sender)
         self.leads.announce_lead(attempt, sender, vote)
@@ -598,6 +605,8 @@ class Coordinator:
         self.leads.record_slow_nodes(attempt)
         origins = [peer for peer, vote in attempt.votes.items() if vote.has_clients]
         self._delivery.deliver_commit(attempt_id, record, origins)
+        attempt.replies.decision_time = self._clock.now
+        self._delivery.unconfirmed[attempt_id[1]].replies = attempt.replies
         attempt.policy.handle_commit(attempt)
 
     def _list_awaited_peers(self, attempt: CoordinatorState) -> Iterator[str]:

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from dejima.engine.amendments.versions import AMENDMENT_PENDING
 from dejima.engine.interface import Trial
-from dejima.model.transactions import Refusal
+from dejima.model.transactions import MemberReplies, Refusal
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.consensus.watches import WatchQuorum
 from dejima.protocol.consensus.witness_messages import PeerRevisions
@@ -114,6 +114,7 @@ _TRANSITIONS: dict[CoordinatorPhase, tuple[CoordinatorPhase, ...]] = {
 class CoordinatorState:
     participation: ParticipantState
     policy: BatchPolicy
+    replies: MemberReplies
     phase: CoordinatorPhase = CoordinatorPhase.PRIVATE
     votes: dict[str, Vote] = field(default_factory=dict)
     non_yes_votes: dict[str, VoteType] = field(default_factory=dict)

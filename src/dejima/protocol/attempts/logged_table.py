@@ -179,6 +179,8 @@ class LoggedAttemptTable(AttemptTable):
     def handle_finished(self, sender: str, message: Finished) -> None:
         attempt_id = (sender, message.number)
         participation = self.participations.get(attempt_id)
+        if message.replies:
+            self._transactions.set_replies(attempt_id, message.replies)
         if message.steps:
             self._transactions.acknowledge_steps(attempt_id, message.steps)
         elif participation is None:

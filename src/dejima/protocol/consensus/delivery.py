@@ -4,6 +4,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
+from dejima.model.transactions import MemberReplies
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.witness_messages import CommitRecord
@@ -29,6 +30,9 @@ class UnconfirmedCommit:
     waiters: list[tuple[Collection[str], Callable[[], None]]] = field(default_factory=list)
     """The arguments of the calls of `wait_for_applies` that are still open."""
     confirmations: ReplyTrace | None = None
+    replies: MemberReplies | None = None
+    select_replies: Callable[[str], dict[int, MemberReplies]] | None = None
+    """Returns the `Finished.replies` for an origin."""
 
 
 class Delivery(ABC):
@@ -70,8 +74,11 @@ class Delivery(ABC):
         committed = self.unconfirmed.get(confirm.number)
         if committed is None:
             return
-        if committed.remaining.pop(sender, None) is not None and committed.confirmations:
-            committed.confirmations.add_reply(sender)
+        if committed.remaining.pop(sender, None) is not None:
+            if committed.replies:
+                committed.replies.confirmations.append((sender, self._clock.now))
+            if committed.confirmations:
+                committed.confirmations.add_reply(sender)
         waiters, committed.waiters = committed.waiters, []
         for peers, on_applied in waiters:
             if committed.remaining.keys().isdisjoint(peers):
@@ -84,7 +91,8 @@ class Delivery(ABC):
             if committed.confirmations:
                 self._attempts.tracer.finish_replies("last_confirmation", committed.confirmations)
             for origin in committed.origins:
-                self._outbox.send(origin, Finished(confirm.number))
+                replies = committed.select_replies(origin) if committed.select_replies else None
+                self._outbox.send(origin, Finished(confirm.number, (), replies))
         elif committed.on_confirm is not None:
             committed.on_confirm(committed.remaining)
 

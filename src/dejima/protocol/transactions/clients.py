@@ -144,7 +144,7 @@ class ClientRequests:
                 return
         for deadline, reply in transaction.waiters:
             if deadline <= now:
-                self._outbox.reply(reply, Outcome(Status.PENDING))
+                self._outbox.reply(reply, self._transactions.create_pending_outcome(transaction))
         transaction.waiters = [waiter for waiter in transaction.waiters if waiter[0] > now]
 
     def _is_sealing(self, holder: ParticipantState) -> bool:

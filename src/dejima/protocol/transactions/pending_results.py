@@ -45,7 +45,7 @@ class PendingResultKeeper:
         results = dict(recovered.results if recovered else ())
         for transaction in transactions:
             if transaction.key is not None and transaction.outcome is not None:
-                outcome = replace(transaction.outcome, timeline=())
+                outcome = replace(transaction.outcome, timeline=(), replies=None)
                 stored = StoredResult(transaction.fingerprint, attempt_id, outcome)
                 results[transaction.key] = msgpack.encode(stored)
         return PendingResults(self._get_start_time(attempt_id, transactions), list(results.items()))

@@ -1,6 +1,6 @@
 """Open writes at their origin: waiting clients, idempotency keys and final outcomes."""
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import InitVar, dataclass
 from functools import partial
@@ -8,11 +8,12 @@ from functools import partial
 import msgspec
 
 from dejima.engine.interface import Commit
-from dejima.model.transactions import Outcome, Refusal, Status
+from dejima.model.transactions import MemberReplies, Outcome, Refusal, Status
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId, format_attempt_id
+from dejima.protocol.interface import ReplyCallback
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import DelegateReply
+from dejima.protocol.messages import DelegateReply, Rejected
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.records import Acknowledged, PendingResults
@@ -23,6 +24,7 @@ from dejima.protocol.transactions.admission import Admission
 from dejima.protocol.transactions.pending_results import PendingResultKeeper
 from dejima.protocol.transactions.results import Lookup, ResultLookup, StoredResult, decode_result
 from dejima.protocol.transactions.transaction import Transaction
+from dejima.rules.putbacks.form import RULE_REJECTED
 
 _FINAL_DELEGATION_CODES = ("peer_unreachable", "queue_full", "queue_timeout")
 """Besides rejections, the refusals after which the origin of a delegated write need not run it."""
@@ -30,6 +32,9 @@ _MIN_LOOKUP_TIMEOUT_SECONDS = 2.0
 """A busy database usually answers by then, which permits a definite status."""
 _OUTCOME_TIMEOUT_SECONDS = 5.0
 _LOOKUP_RETRY_TICKS = 10
+_MAX_REJECTION_KIND_COUNT = 256
+_MAX_RULE_LENGTH = 200
+"""Another member names the kinds, and each becomes a label of a metric."""
 
 KeyCallback = Callable[[Transaction | StoredResult | None], None]
 
@@ -48,7 +53,7 @@ class TransactionTable:
         self.admission = Admission(self._roster, self._clock)
         self.shared_templates: RecentMap[int, bool | None] = RecentMap(512)
         """By statement template, whether its last write was shared or local. None if it must run alone."""
-        self._last_refusal_number = 0
+        self._last_id_number = 0
         self.open_transactions: dict[Transaction, None] = {}
         self.late_writes: dict[Transaction, Refusal] = {}
         """Writes that have waited too long to start, each with the refusal that it gets if it is shared."""
@@ -64,6 +69,9 @@ class TransactionTable:
         """Committed attempts with clients here that some participant may not have applied."""
         self.unreachable_peers: set[str] = set()
         """Those that a refusal has named since the last status. They may be outside this peer's groups."""
+        self.rejections: Counter[tuple[str, str]] = Counter()
+        """By code and rule, the writes of other origins that this peer has rejected."""
+        self.on_late_outcome: ReplyCallback = lambda _: None
         self._early_keys: RecentMap[str, bool] = RecentMap(2048)
         """Keys that were reported before the rest of their attempt."""
         self._recent_refusals: RecentMap[str, Outcome] = RecentMap(2048)
@@ -151,7 +159,35 @@ class TransactionTable:
             if transaction.outcome is not None and transaction.outcome.transaction_id in step_ids:
                 self.acknowledge_transaction(attempt_id, transaction)
 
+    def set_replies(self, attempt_id: AttemptId, replies: Mapping[int, MemberReplies]) -> None:
+        """Take the replies to this peer's steps of another coordinator's batch."""
+        for transaction in self.unacknowledged.get(attempt_id, ()):
+            step = transaction.outcome.transaction_id.rpartition(".")[2] if transaction.outcome else ""
+            if step.isdecimal() and int(step) in replies:
+                transaction.replies = replies[int(step)]
+
+    def handle_rejected(self, sender: str, message: Rejected) -> None:
+        kind = message.code[:_MAX_RULE_LENGTH], message.rule[:_MAX_RULE_LENGTH]
+        has_room = kind in self.rejections or len(self.rejections) < _MAX_REJECTION_KIND_COUNT
+        self.rejections[kind if has_room else ("other", "")] += 1
+
+    def create_pending_outcome(self, transaction: Transaction) -> Outcome:
+        """An undecided write gets a provisional id, because each of its attempts would give it another."""
+        decided = transaction.outcome or Outcome(Status.PENDING)
+        transaction.pending_id = (
+            transaction.pending_id or decided.transaction_id or self._create_id("pending")
+        )
+        return Outcome(
+            Status.PENDING, transaction.pending_id, timeline=decided.timeline, replies=transaction.replies
+        )
+
+    def _create_id(self, kind: str) -> str:
+        self._last_id_number = max(self._last_id_number + 1, int(self._clock.now * 1e6))
+        return f"{self._roster.name}-{kind}-{self._last_id_number:x}"
+
     def _report_commit(self, transaction: Transaction) -> None:
+        if transaction.replies is not None and not transaction.replies.decision_time:
+            transaction.replies = None  # Another coordinator has committed it.
         if transaction.outcome is not None and transaction.outcome.timeline:
             transaction.outcome.timeline += (self._clock.now,)
         self.finish_transaction(transaction)
@@ -164,9 +200,11 @@ class TransactionTable:
         if refusal.code == "peer_unreachable":
             self.unreachable_peers.add(refusal.peer)
         transaction.attempt_id = None
-        self._last_refusal_number = max(self._last_refusal_number + 1, int(self._clock.now * 1e6))
-        transaction_id = f"{self._roster.name}-refused-{self._last_refusal_number:x}"
-        transaction.outcome = outcome = Outcome(refusal.status, transaction_id, error=refusal)
+        transaction.outcome = outcome = Outcome(refusal.status, self._create_id("refused"), error=refusal)
+        is_remote = refusal.peer != self._roster.name and refusal.peer in self._roster.listed_peers
+        if refusal.status is Status.REJECTED and is_remote and transaction.source is None:
+            rule = refusal.message if refusal.code == RULE_REJECTED else ""
+            self._outbox.send(refusal.peer, Rejected(refusal.code, rule))
         if transaction.source is not None:
             is_returned = (
                 refusal.status is not Status.REJECTED and refusal.code not in _FINAL_DELEGATION_CODES
@@ -230,8 +268,11 @@ class TransactionTable:
             del self.by_key[transaction.key]
         if transaction.ticket is not None:
             self.drop_ticket(transaction)
+        outcome.replies, outcome.pending_id = transaction.replies, transaction.pending_id
         if transaction.on_end is not None:
             transaction.on_end(outcome)
+        if transaction.pending_id:
+            self._outbox.reply(self.on_late_outcome, outcome)
         for _, callback in transaction.waiters:
             self._outbox.reply(callback, outcome)
 

@@ -7,7 +7,7 @@ from functools import lru_cache
 
 from dejima.engine.interface import Accepted
 from dejima.model.changes import LockSet, RowUpdate
-from dejima.model.transactions import Outcome, Statement
+from dejima.model.transactions import MemberReplies, Outcome, Statement
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.protocol.messages import Delegate, Hint
@@ -56,6 +56,12 @@ class Transaction:
     """Receives the number and the participants of each attempt that proposes to commit it."""
     on_end: Callable[[Outcome | None], None] | None = None
     """Receives its outcome, or None if it does not run because of its idempotency key."""
+
+    # What the operator sees.
+    replies: MemberReplies | None = None
+    """To its last attempt, as far as they have arrived."""
+    pending_id: str = ""
+    """The transaction id of its `pending` responses."""
 
     # Retries.
     abort_count: int = 0

@@ -8,7 +8,7 @@ import msgspec
 from rich.console import Console
 from rich.table import Column, Table
 
-from dejima.frontends.monitor import PHASES as ORIGIN_PHASES
+from dejima.frontends.timelines import PHASES as ORIGIN_PHASES
 from dejima.protocol.tracing import PHASES as ATTEMPT_PHASES
 from dejima.verification.bench.outages import describe_outages
 from dejima.verification.bench.parameters import BenchmarkError
