@@ -5,8 +5,18 @@ from random import Random
 import pytest
 
 from dejima.model.changes import EXCLUSIVE, READ, WRITE
-from dejima.model.spans import HAS_SPANS, ComparedLocks, create_range_span, have_conflict, pack_locks
+from dejima.model.spans import (
+    HAS_SPANS,
+    ComparedLocks,
+    create_box,
+    create_range_span,
+    format_rank_key_name,
+    have_conflict,
+    pack_locks,
+)
 from dejima.protocol.sequencer.history import CommitHistory
+
+RANKS = format_rank_key_name("ride", ["zone", "time"])
 
 
 def create_random_locks(random):
@@ -22,6 +32,10 @@ def create_random_locks(random):
         locks |= {HAS_SPANS: 0, create_range_span("ride", rank, rank + 20): mode}
     elif kind < 0.62:
         locks |= pack_locks({("rank", zone, value): mode for value in range(40)})
+    elif kind < 0.67:
+        locks |= {HAS_SPANS: 0, create_box(RANKS, [(1, zone, zone + 2), (2, rank, None)]): mode}
+    elif kind < 0.9:
+        locks[RANKS, zone, rank] = WRITE
     return locks
 
 

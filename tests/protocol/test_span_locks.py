@@ -1,12 +1,23 @@
+from unittest.mock import patch
+
 from hypothesis import given
 from hypothesis import strategies as st
 
 from dejima.model.changes import EXCLUSIVE, READ, WRITE
-from dejima.model.spans import HAS_SPANS, SPAN, create_range_span, have_conflict, pack_locks
+from dejima.model.spans import (
+    HAS_SPANS,
+    SPAN,
+    create_box,
+    create_range_span,
+    format_rank_key_name,
+    have_conflict,
+    pack_locks,
+)
 from dejima.protocol.sequencer.locks import LockOwner, LockTable
 
 VALUES = st.integers(0, 5)
 ZONES = st.integers(0, 1)
+RANKS = format_rank_key_name("ride", ["zone", "time"])
 
 
 def pack_keys(values):
@@ -22,6 +33,9 @@ KEYS = st.one_of(
     st.tuples(st.just("rank"), ZONES, VALUES | st.none()),
     VALUES.map(lambda low: create_range_span("id", low, low + 1)),
     st.builds(lambda high, zone: create_range_span("rank", 0, high, (zone,)), VALUES, ZONES),
+    st.tuples(st.just(RANKS), ZONES, VALUES | st.none() | st.just("3")),
+    st.builds(lambda zone, high: create_box(RANKS, [(1, zone, zone), (2, None, high)]), ZONES, VALUES),
+    VALUES.map(lambda low: create_box(RANKS, [(2, low, None)])),
     VALUES.map(lambda low: pack_keys(range(low, 200, 3))),
     VALUES.map(lambda low: pack_keys(map(str, range(low, 200, 3)))),
 )
@@ -35,7 +49,8 @@ def test_lock_table_finds_the_same_conflicts_as_a_comparison_of_each_pair(held_s
     table, owners = LockTable(), [LockOwner((index, "a", 0)) for index in range(len(held_sets))]
     for owner, locks in zip(owners, held_sets, strict=True):
         table.grant(owner, locks.copy())
-    table.release(owners[0])
+    with patch("dejima.protocol.sequencer.span_locks._SWEEP_INTERVAL", 1):
+        table.release(owners[0])
 
     expected = {owner for owner in owners if have_conflict(owner.held_locks, requested)}
     assert set(table.list_holders(LockOwner((9, "a", 0)), requested)) == expected
