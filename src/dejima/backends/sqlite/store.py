@@ -284,7 +284,7 @@ class SqliteStore:
     def _index_results(self, new_rows: Sequence[tuple[str, float, bytes]] = ()) -> None:
         if rows := [*self._unindexed_results.values(), *new_rows]:
             self._connection.executemany(_INSERT_RESULT_SQL, rows)
-            self._expiry.record_results(len(rows))
+            self._expiry.new_result_count += len(rows)
 
     def expire_rows(self, now: float, retention: Retention) -> bool:
         """Once per sweep interval, also begin to empty the write-ahead log, which holds old pages."""

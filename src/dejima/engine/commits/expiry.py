@@ -25,12 +25,9 @@ class ExpiryPlanner:
     """A back end's subclass executes the steps."""
 
     def __init__(self) -> None:
-        self._new_result_count = 0
-
-    def record_results(self, result_count: int) -> None:
-        """The next step may delete twice as many more, so that expiry keeps up."""
-        self._new_result_count += result_count
+        self.new_result_count = 0
+        """The results stored since the last step. The next may delete twice as many more, to keep up."""
 
     def plan_step(self, now: float, feed_seconds: int, result_seconds: int) -> ExpiryStep:
-        max_row_count, self._new_result_count = MIN_EXPIRY_ROW_COUNT + 2 * self._new_result_count, 0
+        max_row_count, self.new_result_count = MIN_EXPIRY_ROW_COUNT + 2 * self.new_result_count, 0
         return ExpiryStep(max_row_count, now - feed_seconds, now - result_seconds)

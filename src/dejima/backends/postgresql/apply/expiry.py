@@ -44,8 +44,8 @@ class RowExpiry(ExpiryPlanner):
         super().__init__()
         self._min_position, self._min_stored_time = 0, -math.inf
 
-    def record_batch(self, result_count: int, now: float) -> None:
-        self.record_results(result_count)
+    def record_results(self, result_count: int, now: float) -> None:
+        self.new_result_count += result_count
         self._min_stored_time = min(self._min_stored_time, now)
 
     def expire_rows(self, connection: Connection, now: float, retention: Retention) -> bool:

@@ -185,7 +185,7 @@ class PostgresqlStore:
         self.sequences.remove_pending_values(commits)
         for digest in results:
             self.key_filter.add_digest(digest)
-        self._expiry.record_batch(len(results), now)
+        self._expiry.record_results(len(results), now)
         batch_statement, state = self._encode_batch(commits, position, now)
         statements = [batch_statement]
         if results:
