@@ -16,7 +16,7 @@ counterexamples of the unmutated models:
 | A paused worker loses its claim of an idempotency key, continues, and reports another worker's commit before all members have it. | A worker that answers clients must have exited before its claims are released. |
 
 The design that was built lets only the sequencer decide, and keeps clients in it. That makes the first schedule impossible and the second irrelevant, so a
-detached worker may continue to run. The present models check that design, with 23 mutants. `worker_origins.pml` of 48e9046c has the rules for keys in
+detached worker may continue to run. The present models check that design, with 26 mutants. `worker_origins.pml` of 48e9046c has the rules for keys in
 workers: claim before the lookup, report only under the claim, and keep it while a revision can commit.
 
 Reading the code against `worker_batches.pml` found one fault: a recall sent `Ended` for an attempt that was already proposed, and the worker then announced an
@@ -70,6 +70,7 @@ Virtual time, five peers, 2.5 ms per hop, jobs and channels with delays of up to
 | 190 ordered claims of two ranges | 32/43 | 41/51 | 0, 0 | 0, 0 |
 
 - **Most of those stale trials are false.** A worker knows only the position of its last notice. With the true position, the third load had none, and 81 aborts.
+  In a real run of `production` at 250 writes/s, four peers had 30 stale trials of any cause for 7,588 attempts in workers. So the sequencer does not wake its workers after each apply.
 - **A move loses the attempt's position in the lock queue,** so the retry of a younger write can take the lock first.
 
 ## Wrong guesses

@@ -2,7 +2,8 @@
  * One attempt that a worker coordinates, with one other participant. Follows workers/requests.py, proxies.py
  * and worker_host.py.
  *
- * Safety: both participants apply the attempt exactly if the witnesses commit it.
+ * Safety: both participants apply the attempt exactly if the witnesses commit it, and at the timestamp of
+ * their record. That is not below a floor that the sequencer has granted to its own order.
  * Progress: both learn the outcome, and the sequencer releases the attempt, also without the worker.
  *
  * The sequencer can detach the worker, or recall the attempt, at any time. A detached worker continues to run
@@ -19,6 +20,16 @@ mtype outcome = UNDECIDED;
 bool is_accept_sent, is_finished_sent, is_trimmed;
 mtype participant_phase = UNKNOWN, sequencer_phase = PRIVATE;
 bool is_linked = true, is_applied;
+bit own_floor, record_timestamp; /* The worker proposes 0. */
+
+inline propose_commit() {
+    requests?_;
+#ifndef FORGET_OWN_FLOOR
+    record_timestamp = own_floor;
+#endif
+    is_accept_sent = true;
+    sequencer_phase = PROPOSED
+}
 
 inline end_attempt() {
     if
@@ -30,6 +41,7 @@ inline end_attempt() {
 
 active proctype Worker() {
     mtype phase = PRIVATE;
+    bit decided_timestamp;
     requests!LOCK;
 end:
     do
@@ -47,6 +59,16 @@ end:
 #else
     :: atomic { phase == NUMBERED || phase == PREPARED -> is_finished_sent = true; requests!DISCARD; break }
 #endif
+    :: atomic { notices?COMMITTED ->
+#ifdef SEND_PROPOSED_TIMESTAMP
+        decided_timestamp = 0;
+#else
+        decided_timestamp = record_timestamp;
+#endif
+        assert(decided_timestamp == record_timestamp);
+        participant_phase = (participant_phase == PREPARED -> APPLIED : participant_phase);
+        break
+    }
     :: atomic { notices?ENDED -> is_finished_sent = true; break }
     od
 }
@@ -57,11 +79,17 @@ end:
     :: atomic { is_linked && requests?[LOCK] -> requests?_; sequencer_phase = NUMBERED; notices!VALID }
     :: atomic { is_linked && requests?[PREPARE] -> requests?_; sequencer_phase = PREPARED; notices!DURABLE }
 #ifdef PROPOSE_AFTER_DETACH
-    :: atomic { requests?[PROPOSE] -> requests?_; is_accept_sent = true; sequencer_phase = PROPOSED }
+    :: atomic { requests?[PROPOSE] -> propose_commit() }
 #else
-    :: atomic { is_linked && requests?[PROPOSE] -> requests?_; is_accept_sent = true; sequencer_phase = PROPOSED }
+    :: atomic { is_linked && requests?[PROPOSE] -> propose_commit() }
 #endif
     :: atomic { is_linked && requests?[DISCARD] -> requests?_; is_linked = false; sequencer_phase = UNKNOWN }
+
+#ifdef RAISE_FLOOR_AFTER_PROPOSAL
+    :: d_step { !own_floor && (sequencer_phase == PREPARED || sequencer_phase == PROPOSED) -> own_floor = 1 }
+#else
+    :: d_step { !own_floor && sequencer_phase == PREPARED -> own_floor = 1 }
+#endif
 
     /* A recall, and the loss of the worker. */
 #ifdef RECALL_PROPOSED
@@ -81,7 +109,15 @@ end:
         is_linked = false
     }
 
-    :: d_step { sequencer_phase == PROPOSED && outcome == COMMITTED -> sequencer_phase = APPLIED; is_applied = true }
+    :: atomic { sequencer_phase == PROPOSED && outcome == COMMITTED ->
+        assert(record_timestamp >= own_floor);
+        sequencer_phase = APPLIED;
+        is_applied = true;
+        if
+        :: is_linked -> notices!COMMITTED
+        :: else
+        fi
+    }
     :: atomic { sequencer_phase == PROPOSED && (outcome == ABORTED || is_trimmed) ->
         end_attempt();
         sequencer_phase = UNKNOWN

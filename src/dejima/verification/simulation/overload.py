@@ -21,6 +21,8 @@ class OverloadRun(Run):
     def _run_traffic(self) -> None:
         cluster, random = self.cluster, self.cluster.random
         faults = FaultInjector(cluster)
+        for peer in cluster.list_peer_processes():
+            peer.validates_each_event = False
         cluster.start_processes()
         wait_until_idle(cluster, self.clients)
         duration = random.choice([0.05, 0.3, 1.5])

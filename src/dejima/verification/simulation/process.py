@@ -283,6 +283,8 @@ class PeerProcess(NodeProcess[Peer]):
     def __init__(self, name: str, environment: Environment, storage: ReusableDatabase, state_query: str):
         super().__init__(name, environment)
         self.database = ObservedDatabase(name, storage, state_query, self._scheduler, self._reach_crash_point)
+        self.validates_each_event = True
+        """Otherwise the state is validated only after each poll. Both take time for every open attempt."""
         self.lost_votes: dict[str, AppliedCommit] = {}
         """By transaction id, the latest revision that this peer had prepared before its rollback."""
         self.history_before_rollback: list[AppliedCommit] | None = None
@@ -331,7 +333,8 @@ class PeerProcess(NodeProcess[Peer]):
 
     def _call_handler(self, handler: Callable[[Peer, float], object]) -> None:
         super()._call_handler(handler)
-        self.get_node().validate_state()
+        if self.validates_each_event:
+            self.get_node().validate_state()
 
     def _call_later(self, function: Callable[[], None]) -> None:
         self._schedule_event(
