@@ -10,6 +10,7 @@ from dejima.engine.claims import runner as claim_runner
 from dejima.engine.jobs import RunTrials
 from dejima.model.transactions import Status
 from dejima.protocol.attempts import pipeline
+from dejima.protocol.consensus.witness_messages import Promise
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.messages import Decision
 from dejima.verification.simulation.network import Conditions
@@ -95,13 +96,14 @@ def test_claims_behind_undecided_claims_need_no_second_trial(seed):
         **{name: (RIDES, Share(name, "entry", view)) for name, view in views.items()},
     )
     decisions, bookings = scenario.hold_messages(Decision, receiver="d"), []
+    seals = scenario.hold_messages(Promise, sender="d")  # They would give d the held decisions.
     for index in range(9):
         action = SqlAction(f"INSERT INTO ride VALUES ({index}, {index % 3})")
         bookings.append(scenario.submit_transaction("abc"[index % 3], action))
         scenario.run_for(0.005)
     scenario.wait_until(lambda: len(scenario.list_messages(Decision, receiver="d")) > 0)
     assert scenario.select_rows("d", "SELECT id FROM ride") == []
-    scenario.release_messages(decisions)
+    scenario.release_messages(decisions, seals)
 
     assert list(map(scenario.wait_for_status, bookings)) == [Status.COMMITTED] * 9
     assert scenario.get_counter("lock_waits") == scenario.get_counter("stale_trials") == 0

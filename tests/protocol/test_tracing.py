@@ -5,6 +5,7 @@ import pytest
 from dejima.config.model import Settings
 from dejima.engine.jobs import RunTrials
 from dejima.model.transactions import Status
+from dejima.protocol.consensus.witness_messages import Promise
 from dejima.protocol.messages import Confirm, Decision, Floor, Vote
 from dejima.verification.simulation.actions import UpdateItem
 from tests.protocol.scenarios import LayoutScenario
@@ -73,6 +74,7 @@ def test_wait_for_an_undecided_attempt_is_charged_to_its_cause(monkeypatch, item
     monkeypatch.setattr("dejima.protocol.tracing.SAMPLING_INTERVAL", 1)
     scenario = LayoutScenario("ab:0 bc:0", settings=Settings(pipelining=False, contention_queues=False))
     held = [scenario.hold_messages(each, sender="a") for each in (Decision, Floor)]
+    held.append(scenario.hold_messages(Promise))  # A seal would obtain the held decision.
     scenario.submit_transaction("a", UpdateItem(0))
     scenario.wait_for_message(Decision, sender="a")
     transaction = scenario.submit_transaction("c", UpdateItem(item_id))
