@@ -190,6 +190,19 @@ def test_loss_of_a_worker_releases_the_predecessors_that_it_has_pinned():
     scenario.heal_and_check()
 
 
+def test_delta_that_is_lost_with_its_worker_needs_no_vote_timeout():
+    scenario = create_scenario(worker_count=1)
+    entries, pool = record_channels(scenario), get_pool(scenario)
+    scenario.nodes["b"].select_receiver = lambda packet: scenario.nodes["b"]
+    write = scenario.submit_transaction("a", UpdateItem(0))
+
+    crash_worker(pool, wait_for_entry(scenario, entries, channel.Assigned))
+
+    assert scenario.wait_for_status(write) is Status.COMMITTED
+    assert (scenario.get_counter("adopted_attempts"), scenario.get_counter("vote_timeouts")) == (1, 0)
+    scenario.heal_and_check()
+
+
 def test_paused_worker_delays_no_write_of_another_process():
     scenario = create_scenario("ab")
     entries = record_channels(scenario)

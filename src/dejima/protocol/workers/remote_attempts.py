@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from dejima.model.changes import LockSet
 from dejima.protocol.attempts.participant_state import ParticipantState, Revision
 from dejima.protocol.clock import Clock
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.messages import Header
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.sequencer.apply_queue import ApplyLatch
@@ -36,6 +37,8 @@ class WorkerLink:
     slot_mask: int = 0
     attempts: dict[int, "RemoteAttempt"] = field(default_factory=dict)
     """By handle, until they are applied, discarded or taken over."""
+    unopened_headers: dict[AttemptId, Header] = field(default_factory=dict)
+    """Of the attempts that were assigned to the worker, until their `Open`."""
     pinned_latches: dict[int, list[ApplyLatch]] = field(default_factory=dict)
     """By the handle of each `Pin`."""
     applied_locks: RecentMap[int, LockSet] = field(default_factory=lambda: RecentMap(256))

@@ -15,7 +15,7 @@ from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Delta, Floor, FloorRequest
+from dejima.protocol.messages import Delta, Floor, FloorRequest, Header
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import Prepared
 from dejima.protocol.sequencer.history import CommitHistory
@@ -102,6 +102,8 @@ class RequestServer:
                 self._adopt_attempt(attempt, None)
             else:
                 self._move_attempt(attempt, None)
+        for header in link.unopened_headers.values() if has_failed else ():
+            self._abort_unopened(link, header)
         for handle in list(link.pinned_latches):
             self._release_latches(link, handle)
         links = self._router.confirming_links
@@ -112,6 +114,7 @@ class RequestServer:
     def _handle_open(self, link: WorkerLink, request: channel.Open) -> None:
         header = request.header
         attempt_id = (header.coordinator, header.number)
+        link.unopened_headers.pop(attempt_id, None)
         if attempt_id in self._attempts.participations:
             link.send_notice(channel.Redirect(request.handle))
         elif header.coordinator == self._roster.name or (
@@ -164,6 +167,16 @@ class RequestServer:
                 self._locks.cancel_wait(attempt)
         elif attempt.attempt_id not in self._consensus.instances:
             self._delivery.handle_sealed(attempt.attempt_id, None)  # Nobody has proposed it, or ever will.
+
+    def _abort_unopened(self, link: WorkerLink, header: Header) -> None:
+        """The deltas of the attempt are lost with the worker. A vote spares its coordinator the timeout."""
+        attempt_id = (header.coordinator, header.number)
+        if attempt_id not in self._attempts.participations and attempt_id not in self._attempts.finished:
+            self._router.retain_write(header)
+            self._attempts.add_attempt(
+                attempt := RemoteAttempt(header, self._clock, link, 0, _MOVED_HANDOVER_COUNT)
+            )
+            self._adopt_attempt(attempt, None)
 
     def _handle_discard(self, link: WorkerLink, attempt: RemoteAttempt, request: channel.Discard) -> None:
         attempt.detach(None)

@@ -25,6 +25,8 @@ from dejima.protocol.workers.remote_attempts import RemoteAttempt, WorkerLink
 
 ASSIGNED_HANDOVER_COUNT = 1
 """Of an attempt that the sequencer assigns first. One that a worker begins by itself has 0."""
+_MAX_UNOPENED_COUNT = 1024
+"""A worker sends no `Open` for a late delta of an attempt that it has finished."""
 _Handler = Callable[[str, Any], None]
 
 
@@ -100,6 +102,9 @@ class AttemptRouter:
                 link = self.slot_owners[slots.select_evaluation_slot(delta, self._estimator)]
                 self.set_target(attempt_id, link, handover_count := ASSIGNED_HANDOVER_COUNT)
             if link is not None and link.is_open:
+                link.unopened_headers[attempt_id] = delta.header
+                if len(link.unopened_headers) > _MAX_UNOPENED_COUNT:
+                    del link.unopened_headers[next(iter(link.unopened_headers))]
                 return link.send_notice(Assigned(sender, delta, handover_count))
         self._participant.handle_delta(sender, delta)
         if handover_count and (participation := self._attempts.participations.get(attempt_id)) is not None:
