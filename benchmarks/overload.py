@@ -34,7 +34,9 @@ STEP_SECONDS = 5.0
 BASE_FRACTION = 0.5
 BEFORE_SECONDS = 4.0
 RECOVERY_SECONDS = 2.0
-AFTER_SECONDS = 4.0
+AFTER_SECONDS = 6.0
+NORMAL_FACTOR = 2
+"""A second is normal if its p99 is within this factor of that before the burst."""
 
 
 def find_sustainable_rate(series: LoadSeries, rate: float) -> float:
@@ -71,6 +73,13 @@ def measure_burst(
         if each.status is Status.COMMITTED and get_latency(each) < math.inf
     )
     burst_count = sum(commit_counts[second] for second in range(int(BEFORE_SECONDS), int(end_time)))
+    before_p99_ms = compute_p99_ms(select_samples(samples, 0, BEFORE_SECONDS - 1))
+    normal_seconds = (
+        second
+        for second in range(int(duration_seconds - end_time))
+        if compute_p99_ms(select_samples(samples, end_time + second, end_time + second + 1))
+        <= NORMAL_FACTOR * before_p99_ms
+    )
     return {
         "factor": factor,
         "retry": retry,
@@ -82,7 +91,8 @@ def measure_burst(
             f"{kind}_p99_ms": compute_p99_ms(select_samples(samples, BEFORE_SECONDS, end_time, [kind]))
             for kind in (LatencyClass.READ, LatencyClass.LOCAL)
         },
-        "before_p99_ms": compute_p99_ms(select_samples(samples, 0, BEFORE_SECONDS - 1)),
+        "before_p99_ms": before_p99_ms,
+        "recovery_seconds": next(normal_seconds, math.inf),
         "after_p99_ms": compute_p99_ms(
             select_samples(samples, end_time + RECOVERY_SECONDS, duration_seconds)
         ),
@@ -99,7 +109,8 @@ def format_burst(result: Report) -> str:
         f"{result['factor']:g}x{' with retries' * result['retry']}: {result['committed_percent']}% commit, "
         f"in {commits} ms; refusals in {refusals} ms {result['refusal_codes']}; "
         f"p99 of reads {result['read_p99_ms']:.0f} ms, of local writes {result['local_p99_ms']:.0f} ms; "
-        f"p99 before {result['before_p99_ms']:.0f} ms, after {result['after_p99_ms']:.0f} ms"
+        f"p99 before {result['before_p99_ms']:.0f} ms, {result['after_p99_ms']:.0f} ms from 2 s after, "
+        f"normal after {result['recovery_seconds']} s"
     )
 
 
