@@ -4,6 +4,7 @@ import pytest
 
 from dejima.engine.jobs import RunTrials
 from dejima.model.transactions import Status
+from dejima.protocol import backlog
 from dejima.verification.simulation.actions import UpdateItem
 from tests.protocol.open_loop import HOT_UPDATE, InsertRow, count_failures, create_chain, run_load
 from tests.protocol.scenarios import LayoutScenario
@@ -46,7 +47,7 @@ def test_lasting_delay_without_a_queue_stops_refusing_writes():
     assert count_failures(scenario, run_load(scenario, "a", InsertRow(), 50, 10.0)) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the limit falls only after a queue has formed")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cold process lets its backlog grow")
 def test_half_of_the_sustainable_rate_commits_during_a_sudden_overload():
     scenario = create_chain("ab bc", 0.0025)
     limit_trial_rate(scenario, "b", 30)
@@ -55,6 +56,24 @@ def test_half_of_the_sustainable_rate_commits_during_a_sudden_overload():
     burst = run_load(scenario, "ac", InsertRow(), 90, 4.0)
 
     assert sum(write.status is Status.COMMITTED for write in burst) >= 15 * 4
+
+
+@pytest.mark.parametrize("origins", ["ac", "a"], ids=["neighbors", "two hops away"])
+def test_overloaded_member_keeps_committing_and_refuses_quickly(origins, monkeypatch):
+    monkeypatch.setattr(backlog, "_COLD_TRIAL_COUNT", 0)
+    scenario, capacity = create_chain("ab bc", 0.0025), 100
+    limit_trial_rate(scenario, "b" if origins == "ac" else "c", capacity)
+    run_load(scenario, origins, InsertRow(), capacity / 2, 2.0)
+    run_load(scenario, origins, InsertRow(), 3 * capacity, 5.0)
+
+    burst = run_load(scenario, origins, InsertRow(), 3 * capacity, 4.0)
+    run_load(scenario, origins, InsertRow(), capacity / 2, 2.0)
+    later_writes = run_load(scenario, origins, InsertRow(), capacity / 2, 1.0)
+
+    failures = count_failures(scenario, burst)
+    assert failures.keys() == {"queue_full"}
+    assert len(burst) - failures.total() >= 0.9 * capacity * 4
+    assert count_failures(scenario, later_writes) == {}
 
 
 def test_timeouts_and_retries_do_not_prolong_an_overload():

@@ -74,7 +74,7 @@ class BacklogController:
 
     def __init__(self, max_delay_seconds: float, count_origins: Callable[[], int], now: float) -> None:
         self.limit = math.inf
-        self.max_open_count = math.inf
+        self.max_trial_count = math.inf
         """Beyond it, writes that `limit` does not reach must be refused here."""
         self._backlog_seconds = _BACKLOG_FACTOR * max_delay_seconds
         self._target_seconds = _TARGET_FACTOR * max_delay_seconds
@@ -114,10 +114,9 @@ class BacklogController:
         is_busy = load_ratio >= 1 or last.apply_count > last.open_count / 2
         # Attempts end some time after their trials, so only those show the capacity at a sudden increase.
         self._check_growth(last, max(capacity, trial_rate), is_busy)
-        is_limited = is_busy and self.limit < math.inf
-        self.max_open_count = (
-            _MIN_BACKLOG_COUNT + capacity * self._backlog_seconds if is_limited else math.inf
-        )
+        self.max_trial_count = math.inf
+        if self.limit < math.inf:
+            self.max_trial_count = max(trial_rate * self._target_seconds, _MIN_BACKLOG_COUNT)
 
     def _check_growth(self, sample: Sample, capacity: float, is_busy: bool) -> None:
         open_count, backlog_count = sample.open_count, _MIN_BACKLOG_COUNT + capacity * self._backlog_seconds
@@ -171,7 +170,7 @@ class BacklogMonitor:
         self._clock.add_timer(self._handle_tick, lambda: self._sent_limit)
 
     def is_full(self) -> bool:
-        return len(self._attempts.participations) > self._controller.max_open_count
+        return self._runner.count_backlog() > self._controller.max_trial_count
 
     def _handle_tick(self) -> None:
         now, controller, attempt_count = self._clock.now, self._controller, len(self._attempts.participations)
