@@ -8,6 +8,7 @@ from typing import Self, cast
 
 from dejima.errors import DejimaError
 from dejima.frontends import limits
+from dejima.frontends.acceptor import Acceptor
 from dejima.frontends.buffers import UNCOUNTED_BYTES
 from dejima.frontends.context import DataContext
 from dejima.frontends.tokens import NO_ACCESS
@@ -127,7 +128,7 @@ class ClientConnection(asyncio.Protocol):
 
 
 class Listener:
-    _servers: list[asyncio.Server]
+    _acceptors: list[Acceptor]
     _sweep_timer: asyncio.TimerHandle
 
     def __init__(self, context: DataContext, shared_counts: memoryview | None = None, index: int = 0) -> None:
@@ -147,17 +148,17 @@ class Listener:
         create_connection: Callable[["Listener"], ClientConnection],
         sockets: list[socket.socket],
         tls_context: ssl.SSLContext | None = None,
+        *,
+        is_balanced: bool = False,
     ) -> Self:
+        """With `is_balanced`, the process with the fewest connections gets the next one."""
+
         def create_protocol() -> asyncio.Protocol:
             connection = create_connection(self)
             return TlsTransport(connection, tls_context) if tls_context else connection
 
-        self._servers = [
-            await self.loop.create_server(
-                create_protocol, sock=listening_socket, backlog=limits.MAX_CONNECTION_COUNT
-            )
-            for listening_socket in sockets
-        ]
+        has_surplus = self._has_surplus if is_balanced else None
+        self._acceptors = [Acceptor(each, create_protocol, has_surplus) for each in sockets]
         self._close_expired_connections()
         return self
 
@@ -178,13 +179,13 @@ class Listener:
         self._connection_counts[self._index] = len(self.authenticated_connections)
 
     def get_port(self) -> int:
-        return int(self._servers[0].sockets[0].getsockname()[1])
+        return int(self._acceptors[0].socket.getsockname()[1])
 
     def stop_accepting(self) -> None:
         """Each HTTP connection then closes after its next request."""
         self.is_accepting = False
-        for server in self._servers:
-            server.close()
+        for acceptor in self._acceptors:
+            acceptor.close()
 
     async def close(self) -> None:
         """Stop accepting, let running requests finish within the drain timeout, and close connections."""
@@ -196,6 +197,9 @@ class Listener:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_SECONDS)
         for connection in list(self.connections):
             connection.transport.abort()
+
+    def _has_surplus(self) -> bool:
+        return self._connection_counts[self._index] > min(self._connection_counts)
 
     def _check_tokens(self) -> None:
         for connection in list(self.authenticated_connections):

@@ -24,7 +24,7 @@ Route = tuple[str, ...]
 
 _EARLY_FRACTION = 0.8
 """Of a limit. Writes beyond it get no trial, so that few are refused after theirs."""
-_SESSION_FRACTION = 0.4
+_SESSION_FRACTION = 0.5
 """For interactive transactions. A pool's next one arrives just as its last one ends, and would take all."""
 _ROUTE_MEMORY_SECONDS = 30.0
 _PROBES_PER_SECOND = 20
@@ -73,7 +73,7 @@ class Admission:
         if not self._has_limits():
             return None
         return self._check_free_counts(
-            self._compute_free_counts(template, self._session_counts, _SESSION_FRACTION), 0
+            self._compute_free_counts(template, self._session_counts, _EARLY_FRACTION * _SESSION_FRACTION), 0
         ) or self._check_free_counts(
             self._compute_free_counts(template, self._route_counts, _EARLY_FRACTION), len(self._untried)
         )
@@ -115,13 +115,14 @@ class Admission:
                 times = self._route_times.get(template) or {}
                 times[route] = self._clock.now
                 self._route_times.put(template, times)
+        if route and self._has_limits():
+            entries = [self._find_fullest_member(route, self._route_counts, 1.0)]
+            if transaction.session is not None:
+                entries.append(self._find_fullest_member(route, self._session_counts, _SESSION_FRACTION))
+            for free_count, member in filter(None, entries):
+                if free_count <= 0:
+                    return create_overload_refusal(member)
         if route:
-            if (
-                self._has_limits()
-                and (entry := self._find_fullest_member(route, self._route_counts, 1.0))
-                and entry[0] <= 0
-            ):
-                return create_overload_refusal(entry[1])
             self._count_write(transaction, route, 1)
         self.routes[transaction] = route
         return None

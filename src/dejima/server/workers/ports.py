@@ -20,7 +20,6 @@ from dejima.model.transactions import Refusal, RefusalError, StatementResult, St
 from dejima.protocol.interface import ReplyCallback
 from dejima.server.partial_copies import find_partial_read_refusal
 from dejima.server.workers import messages
-from dejima.server.workers.acceptor import BalancingAcceptor
 from dejima.server.workers.messages import Write
 
 if TYPE_CHECKING:
@@ -76,23 +75,17 @@ class WorkerPorts:
                 create_connection, self._http_sockets, context.certificate.tls_context
             )
         ]
-        acceptors = []
         if self._sessions is not None:
             from dejima.frontends.pgwire.server import SqlServer
 
             counts = counters.sql_connection_counts[:worker_count]
             server = SqlServer(context, RelayContext(self._sessions, context.queries, lambda *_: None))
-            listener = await Listener(context, counts, index).start(server.create_connection, [])
-            create_protocol = partial(server.create_connection, listener)
-            acceptors = [
-                BalancingAcceptor(each, create_protocol, lambda: counts[index] > min(counts))
-                for each in self._sql_sockets
-            ]
-            listeners.append(listener)
+            listener = Listener(context, counts, index)
+            listeners.append(
+                await listener.start(server.create_connection, self._sql_sockets, is_balanced=True)
+            )
         try:
             await self._draining.wait()
-            for acceptor in acceptors:
-                acceptor.close()
             await asyncio.gather(*(each.close() for each in listeners))
         finally:
             context.queries.close()
