@@ -134,6 +134,24 @@ def test_session_is_refused_at_its_first_write(scenario):
     assert outcomes[0].error.code == "queue_full"
 
 
+def test_session_that_begins_like_a_local_one_is_refused_at_its_shared_write(scenario):
+    def run_statements(*texts):
+        actions = list(map(SqlAction, texts))
+        transaction = scenario.clients.create_transaction("a", actions)
+        scenario.clients.start_session(transaction, None, 0.001)
+        scenario.wait_until(lambda: transaction.replies)
+        return transaction.replies[-1].outcome
+
+    assert run_statements("INSERT INTO memo VALUES (1)").status is Status.COMMITTED
+    assert run_statements("INSERT INTO memo VALUES (2)", INSERT.format(50)).error.code == "queue_full"
+    submit_writes(scenario, range(200, 300))
+
+    assert run_statements("INSERT INTO memo VALUES (3)").status is Status.COMMITTED
+    submit_writes(scenario, range(300, 400))
+    refused = run_statements("INSERT INTO memo VALUES (4)", INSERT.format(51))
+    assert (refused.error.code, refused.transaction_id) == ("queue_full", "")  # It has not reached COMMIT.
+
+
 def test_lowest_limit_of_a_members_processes_holds_until_it_ends(scenario):
     send_limit(scenario, 100, process_index=1)
     assert run_write(scenario, INSERT.format(50)).error.code == "queue_full"

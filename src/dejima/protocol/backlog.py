@@ -38,7 +38,7 @@ _BUSY_SECONDS = 0.03
 _MIN_BUSY_TRIAL_COUNT = 4
 """A process is busy with this many trials and `_BUSY_SECONDS` of them, or if each tick is that late."""
 _DRAINING_FACTOR = 0.9
-_DRAINING_SECONDS = 0.7
+_DRAINING_SECONDS = 1.0
 """The first limit is not lowered while the backlog shrinks by that factor within this time."""
 _MAX_ERROR_RATIO = 3.0
 """With this bound, the limit regulates about the median, so a stall counts no more than idle time."""
@@ -112,9 +112,7 @@ class BacklogController:
             (tick_seconds - TICK_SECONDS) / _BUSY_SECONDS,
         )
         if self.limit < math.inf:
-            self._adjust_limit(
-                last.time, fmean(sample.open_count for sample in samples[1:]), capacity, load_ratio
-            )
+            self._adjust_limit(last, fmean(sample.open_count for sample in samples[1:]), capacity, load_ratio)
         is_busy = load_ratio >= 1 or last.apply_count > last.open_count / 2
         # Attempts end some time after their trials, so only those show the capacity at a sudden increase.
         self._check_growth(last, max(capacity, trial_rate), is_busy)
@@ -137,18 +135,24 @@ class BacklogController:
             first_limit = 2 * capacity * self._target_seconds / math.sqrt(self._count_origins())
             self.limit = max(min(self.limit, first_limit), MIN_LIMIT)
             self._overload_count = math.inf
-            self._draining_count, self._draining_end_time = open_count, sample.time + _DRAINING_SECONDS
+            self._continue_draining(sample)
         elif self._overload_count == math.inf:
             # A steady backlog has a Poisson distribution. Allow for three standard deviations.
             self._overload_count = _GROWTH_FACTOR * open_count + 3 * math.sqrt(open_count)
             self._backlog_time = sample.time
 
-    def _adjust_limit(self, now: float, open_count: float, capacity: float, load_ratio: float) -> None:
+    def _continue_draining(self, sample: Sample) -> None:
+        """The trials of a backlog finish long before its attempts end, so both count."""
+        self._draining_count = sample.open_count + sample.trial_count
+        self._draining_end_time = sample.time + _DRAINING_SECONDS
+
+    def _adjust_limit(self, last: Sample, open_count: float, capacity: float, load_ratio: float) -> None:
         """Lower the limit only while the process is busy, and its attempts take too long."""
         error_ratio = min(open_count / max(capacity * self._target_seconds, 1), load_ratio)
-        if now < self._draining_end_time and open_count < _DRAINING_FACTOR * self._draining_count:
-            self._draining_count, self._draining_end_time = open_count, now + _DRAINING_SECONDS
-        if error_ratio < 1 or now >= self._draining_end_time:
+        is_draining = last.time < self._draining_end_time
+        if is_draining and last.open_count + last.trial_count < _DRAINING_FACTOR * self._draining_count:
+            self._continue_draining(last)
+        if error_ratio < 1 or not is_draining:
             error_ratio = min(max(error_ratio, 1 / _MAX_ERROR_RATIO), _MAX_ERROR_RATIO)
             self.limit = max(self.limit / error_ratio**_GAIN, MIN_LIMIT)
         if self.limit > 2 * (_MIN_BACKLOG_COUNT + capacity * self._backlog_seconds):

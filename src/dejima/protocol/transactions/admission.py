@@ -26,16 +26,22 @@ _EARLY_FRACTION = 0.8
 """Of a limit. Writes beyond it get no trial, so that few are refused after theirs."""
 _SESSION_FRACTION = 0.5
 """For interactive transactions. A pool's next one arrives just as its last one ends, and would take all."""
+_MAX_SESSION_TEMPLATE_COUNT = 3
 _ROUTE_MEMORY_SECONDS = 30.0
 _PROBES_PER_SECOND = 20
 _MAX_PROBE_COUNT = 16
 """A probe is the trial of a write that will probably be refused. It finds the new routes of a template."""
 
 
-def compute_session_template(locks: LockSet) -> int | None:
-    """Return the template of an interactive transaction whose first write needs `locks`, if they write."""
+def compute_session_template(earlier_templates: tuple[int, ...], locks: LockSet) -> int | None:
+    """Return the template of an interactive transaction up to a write with `locks`, or None for a read.
+
+    Many begin with a private row, so each of the first writes has a template.
+    """
+    if len(earlier_templates) >= _MAX_SESSION_TEMPLATE_COUNT:
+        return None
     names = frozenset([key[0] for key, mode in locks.items() if mode & WRITE])
-    return hash(names) if names else None
+    return hash((earlier_templates, names)) if names else None
 
 
 class Admission:
@@ -69,7 +75,7 @@ class Admission:
         return routes if all(routes) else []
 
     def check_session(self, template: int) -> Refusal | None:
-        """Return the refusal of an interactive transaction that is about to lock its first written row."""
+        """Return the refusal of an interactive transaction that is about to lock rows for a write."""
         if not self._has_limits():
             return None
         return self._check_free_counts(
@@ -110,11 +116,10 @@ class Admission:
 
     def _admit_to_route(self, transaction: Transaction, route: Route) -> Refusal | None:
         self._untried.discard(transaction)
-        for template in (transaction.get_template(), transaction.session_template):
-            if template is not None:
-                times = self._route_times.get(template) or {}
-                times[route] = self._clock.now
-                self._route_times.put(template, times)
+        for template in (transaction.get_template(), *transaction.session_templates):
+            times = self._route_times.get(template) or {}
+            times[route] = self._clock.now
+            self._route_times.put(template, times)
         if route and self._has_limits():
             entries = [self._find_fullest_member(route, self._route_counts, 1.0)]
             if transaction.session is not None:

@@ -55,7 +55,7 @@ class Session(LockOwner):
         "request",
         "reservation",
         "statements",
-        "template",
+        "templates",
         "uses_trials",
     )
 
@@ -68,8 +68,8 @@ class Session(LockOwner):
         self.inherited_age: LostAge | None = None
         self.reservation: Reservation | None = None
         """It requests at most one, so no session waits for a reservation while it holds another."""
-        self.template: int | None = None
-        """Set when its first write is admitted."""
+        self.templates: tuple[int, ...] = ()
+        """Those of its first admitted writes."""
         self.uses_trials = False
         self.statements: list[Statement] = []
         """Those that ran as trials."""
@@ -161,7 +161,7 @@ class Sessions:
         transaction.session, transaction.session_locks = session, session.held_locks
         if captured.connection_id is not None or len(captured.operations) > self._roster.max_inline_rows:
             transaction.may_queue, transaction.max_step_count = False, 1
-        transaction.session_template = session.template
+        transaction.session_templates = session.templates
         transaction.has_inherited_age = session.inherited_age is not None
         transaction.on_end = partial(self._handle_end, session, session.held_locks, bool(captured.operations))
         if session.reservation is not None:
@@ -220,12 +220,12 @@ class Sessions:
         return _Request(reply, deadline, timeout_seconds is not None, locks, position)
 
     def _admit_locks(self, session: Session, locks: LockSet) -> bool:
-        """Return False, and refuse the request, if `locks` are for a first write beyond the limits."""
-        if session.template is None and (template := compute_session_template(locks)) is not None:
+        """Return False, and refuse the request, if the write that needs `locks` is beyond the limits."""
+        if (template := compute_session_template(session.templates, locks)) is not None:
             if refusal := self._clients.check_session(template):
                 self._finish_request(session, Outcome(refusal.status, error=refusal))
                 return False
-            session.template = template
+            session.templates += (template,)
         return True
 
     def _try_locks(self, session: Session) -> bool:

@@ -43,7 +43,7 @@ class Transaction:
     """This peer's groups that its last accepted trial has changed."""
 
     # Interactive transactions.
-    session_template: int | None = None
+    session_templates: tuple[int, ...] = ()
     """See `compute_session_template`."""
     captured: Captured | None = None
     """Replayed in place of `statements`. That is valid only while `session_locks` are never released."""
