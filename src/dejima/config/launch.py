@@ -113,6 +113,12 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
         return min((self.core_count + 2) // 4, max_count)
 
     @property
+    def max_http_workers(self) -> int:
+        """By default, load may add the first worker of a peer that shares its cores."""
+        may_add_worker = self.peer.http_workers is None and count_usable_cores() > 2
+        return max(self.http_workers, int(may_add_worker))
+
+    @property
     def has_sql_workers(self) -> bool:
         """Whether the `http_workers` serve the SQL port too. On SQLite, the peer runs its statements."""
         return bool(self.http_workers and self.sql_address) and not self.database_url.startswith("sqlite:")

@@ -25,10 +25,16 @@ class ClientApis:
         http_address = parse_client_address(launch, launch.http_address)
         sql_address = parse_client_address(launch, launch.sql_address) if launch.sql_address else None
         self.http_sockets = await open_listening_sockets(*http_address)
-        sql_sockets = await open_listening_sockets(*sql_address) if sql_address else []
+        sql_sockets = self._sql_sockets = await open_listening_sockets(*sql_address) if sql_address else []
         self.worker_sockets = self.http_sockets + (sql_sockets if launch.has_sql_workers else [])
         own_http_sockets = [] if launch.http_workers else self.http_sockets
         await self._serve_sockets(own_http_sockets, [] if launch.has_sql_workers else sql_sockets)
+
+    def share_sockets(self, launch: PeerLaunch) -> list[Listener]:
+        """Set `worker_sockets` for the workers that `launch` adds. Return the listeners that they replace."""
+        sql_sockets = self._sql_sockets if launch.has_sql_workers else []
+        self.worker_sockets = [each.dup() for each in self.http_sockets + sql_sockets]
+        return self.listeners[: 1 + bool(sql_sockets)]
 
     async def serve_worker_sockets(self) -> list[Listener]:
         """Also accept the workers' connections in this process, until the returned listeners stop."""

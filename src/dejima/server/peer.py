@@ -193,7 +193,7 @@ async def start_peer(
         resources.callback(asyncio.create_task(driver.transport.announce_epoch(peer.is_ready)).cancel)
     await apis.start(launch)
     workers = None
-    if launch.http_workers or launch.max_trial_workers:
+    if launch.max_http_workers or launch.max_trial_workers:
         workers = WorkerPool(
             process, client_launch, peer, service, apis, driver, storage.local.lock_descriptor
         )

@@ -12,12 +12,15 @@ from contextlib import closing
 from functools import partial
 from typing import TYPE_CHECKING, Protocol, cast
 
+from msgspec.structs import replace
+
 from dejima.config.cores import IdleCoreMeter
 from dejima.config.launch import PeerLaunch
 from dejima.engine.claims.stripes import ATTEMPT_ROTATION_SECONDS, ROTATION_SECONDS
 from dejima.errors import DejimaError
 from dejima.frontends import limits
 from dejima.frontends.certificate import copy_client_key
+from dejima.frontends.listener import Listener
 from dejima.frontends.server import ClientApis
 from dejima.protocol.peer import Peer
 from dejima.runtime.driver import Driver
@@ -48,8 +51,12 @@ class _PortableReader(Protocol):
     """Picklable constructor arguments, with which another process can run the same queries."""
 
 
+def _add_http_worker(launch: PeerLaunch) -> PeerLaunch:
+    return replace(launch, peer=replace(launch.peer, http_workers=1))
+
+
 class WorkerPool:
-    """The first `http_workers` indexes serve the client ports, and the others run trials."""
+    """The first `max_http_workers` indexes serve the client ports, and the others run trials."""
 
     def __init__(
         self,
@@ -68,7 +75,9 @@ class WorkerPool:
         self._driver = driver
         self._lock_descriptor = lock_descriptor
         self._max_trial_count = launch.max_trial_workers
-        max_worker_count = launch.http_workers + self._max_trial_count
+        self._first_trial_index = launch.max_http_workers
+        max_worker_count = self._first_trial_index + self._max_trial_count
+        self._has_added_port_worker = False
         self._counters = SharedCounters.create_file(launch.data_directory, max_worker_count)
         self._attempts = None
         if self._max_trial_count and launch.attempt_placement != "main":
@@ -86,6 +95,8 @@ class WorkerPool:
         self._tasks = [self._start_task(self._follow_load())]
         if launch.replica_count > 1 and launch.http_workers:
             self._tasks.append(self._start_task(self._serve_until_started()))
+        elif launch.max_http_workers > launch.http_workers:
+            self._tasks.append(self._start_task(self._add_port_worker_when_busy()))
         apis.context.forward_cancellation = lambda key: self._broadcast_message(Cancellation(0, key))
         driver.poll_listeners.append(self._handle_poll)
         self.publish_state()
@@ -120,7 +131,7 @@ class WorkerPool:
 
         def apply_reload() -> None:
             reload_context()
-            self._launch = launch
+            self._launch = _add_http_worker(launch) if self._has_added_port_worker else launch
             for channel in self._channels.values():
                 self._send_configuration(channel)
 
@@ -163,15 +174,18 @@ class WorkerPool:
                 channel.flush_messages()
 
     def _publish_adapter(self) -> None:
-        from dejima.server.workers.session_host import WorkerSessionHost  # It needs the optional psycopg.
-
         adapter = self._service.get_postgresql_adapter() if self._service.deferred_reads is None else None
         if adapter is not self._adapter:
             self._adapter = adapter
-            if adapter is not None and self._launch.has_sql_workers:
-                adapter.session_host = WorkerSessionHost(adapter, self._channels.values())
+            self._install_session_host()
             for channel in filter(self._has_adapter, self._channels.values()):
                 channel.change_adapter(adapter)
+
+    def _install_session_host(self) -> None:
+        if self._adapter is not None and self._launch.has_sql_workers:
+            from dejima.server.workers.session_host import WorkerSessionHost  # It needs the optional psycopg.
+
+            self._adapter.session_host = WorkerSessionHost(self._adapter, self._channels.values())
 
     def _has_adapter(self, channel: ChannelToWorker) -> bool:
         return channel.job_runner is not None or self._launch.has_sql_workers
@@ -197,7 +211,24 @@ class WorkerPool:
 
     async def _serve_until_started(self) -> None:
         """A worker takes longer to start than the rest of a promotion."""
-        listeners = await self._apis.serve_worker_sockets()
+        await self._hand_over_ports(await self._apis.serve_worker_sockets())
+
+    async def _add_port_worker_when_busy(self) -> None:
+        """The worker stays, because stopping it would close its clients' SQL connections."""
+        counts, meter = self._apis.context.queries.counts, IdleCoreMeter()
+        await scaling.wait_for_busy_ports(
+            lambda: counts.inline_count + counts.thread_count, meter.measure_idle_cores
+        )
+        if self._is_stopping:
+            return
+        self._has_added_port_worker, self._launch = True, _add_http_worker(self._launch)
+        listeners = self._apis.share_sockets(self._launch)
+        self._rules_version = None
+        self._install_session_host()
+        self._port_tasks.append(self._start_task(self._supervise_port_worker(0)))
+        await self._hand_over_ports(listeners)
+
+    async def _hand_over_ports(self, listeners: list[Listener]) -> None:
         while not (self._is_draining or any(each.is_started for each in self._list_port_channels())):
             await asyncio.sleep(START_CHECK_SECONDS)
         for listener in listeners:
@@ -212,9 +243,9 @@ class WorkerPool:
         switch = scaling.DelegationSwitch(IdleCoreMeter().measure_idle_cores)
         while self._max_trial_count:
             for index in range(len(tasks), scaler.worker_count):
-                tasks.append(self._start_task(self._supervise_trial_worker(launch.http_workers + index)))
+                tasks.append(self._start_task(self._supervise_trial_worker(self._first_trial_index + index)))
             if len(tasks) > scaler.worker_count:
-                await self._retire_worker(launch.http_workers + len(tasks) - 1)
+                await self._retire_worker(self._first_trial_index + len(tasks) - 1)
             if self._attempts is not None:
                 is_delegating = switch.is_on or launch.attempt_placement == "workers"
                 self._attempts.set_delegation(is_delegating)
@@ -258,7 +289,7 @@ class WorkerPool:
 
     async def _run_worker(self, index: int) -> bool:
         """Wait for the exit of a new worker, and return whether it had finished its start."""
-        serves_ports = index < self._launch.http_workers
+        serves_ports = index < self._first_trial_index
         peer_socket, worker_socket = socket.socketpair()
         descriptor_socket, worker_descriptor_socket = socket.socketpair(type=socket.SOCK_DGRAM)
         with worker_socket, worker_descriptor_socket:

@@ -1,5 +1,6 @@
-"""Chooses the number of trial workers and their work, from the load and the idle cores."""
+"""Chooses the number of workers and their work, from the load and the idle cores."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 from time import monotonic, thread_time
 
@@ -17,6 +18,9 @@ MIN_DELEGATING_UTILIZATION = 0.7
 MIN_INCOMING_FRACTION = 0.75
 """Of the trial jobs. A peer's own writes stay in its main process, and would conflict with the others."""
 MAX_UNDELEGATING_UTILIZATION = 0.35
+MIN_QUERIES_PER_SAMPLE = 200
+PORT_SAMPLE_COUNT = 4
+"""Trial workers start first, because they also take the work of open SQL connections."""
 
 
 class UtilizationMeter:
@@ -83,3 +87,20 @@ class DelegationSwitch:
             return
         if self._sample_count >= (QUIET_SAMPLE_COUNT if self.is_on else BUSY_SAMPLE_COUNT):
             self.is_on, self._sample_count = not self.is_on, 0
+
+
+async def wait_for_busy_ports(
+    get_query_count: Callable[[], int], measure_idle_cores: Callable[[], float]
+) -> None:
+    """Return once the main process, which serves the client ports, should leave them to a worker."""
+    sample_count = 0
+    while True:
+        query_count, meter = get_query_count(), UtilizationMeter()
+        await asyncio.sleep(SAMPLE_INTERVAL_SECONDS)
+        is_busy = (
+            meter.measure_utilization() >= MIN_DELEGATING_UTILIZATION
+            and get_query_count() - query_count >= MIN_QUERIES_PER_SAMPLE
+        )
+        sample_count = sample_count + 1 if is_busy else 0
+        if is_busy and measure_idle_cores() >= MIN_IDLE_CORES and sample_count >= PORT_SAMPLE_COUNT:
+            return
