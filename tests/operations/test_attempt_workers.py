@@ -51,14 +51,15 @@ def set_workers(tmp_path_factory):
     (directory / "sitecustomize.py").write_text(SITE_CUSTOMIZATION.format(file=str(directory / "decision")))
     with pytest.MonkeyPatch.context() as environment:
         environment.setenv("PYTHONPATH", str(directory), prepend=os.pathsep)
-        environment.setenv("DEJIMA_ATTEMPT_WORKERS", "auto")
         yield write_decision
 
 
 @pytest.fixture(scope="module")
 def module_cluster(set_workers, start_module_alliance, create_postgresql_database, tmp_path_factory):
     alliance = create_item_alliance("ab")
-    alliance.peers["a"].update(database=create_postgresql_database(), http_workers=0)
+    alliance.peers["a"].update(
+        database=create_postgresql_database(), http_workers=0, attempt_placement="auto"
+    )
     return start_module_alliance(alliance.write_directory(tmp_path_factory.mktemp("alliance")))
 
 
@@ -165,8 +166,9 @@ def test_workers_follow_a_migration_under_load(cluster):
 def test_standby_replaces_a_primary_whose_workers_have_connections(
     set_workers, start_alliance, create_postgresql_database
 ):
-    set_workers(2, True)
-    alliance = create_replicated_alliance(database=create_postgresql_database(), trial_workers=2)
+    alliance = create_replicated_alliance(
+        database=create_postgresql_database(), trial_workers=2, attempt_placement="workers"
+    )
     cluster = start_alliance(alliance)
     with write_continuously(cluster, allows_refusals=True) as wait_for_writes:
         primary = wait_until_in_sync(cluster)

@@ -1,6 +1,5 @@
 """Everything that one node process needs, with addresses, paths and secrets resolved."""
 
-import os
 from enum import StrEnum
 from pathlib import Path
 
@@ -94,11 +93,6 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
         if self.peer.trial_workers is not None or not self.database_url.startswith("postgres"):
             return self.trial_workers
         return max(self.trial_workers, min(count_usable_cores() // 2, MAX_TRIAL_WORKERS))
-
-    @property
-    def attempt_placement(self) -> str:
-        """Where other members' attempts are evaluated: "main", "workers", or "auto" to follow the load."""
-        return {"1": "workers", "auto": "auto"}.get(os.environ.get("DEJIMA_ATTEMPT_WORKERS", ""), "main")
 
     @property
     def min_log_copies(self) -> int:

@@ -242,5 +242,6 @@ def _get_fixed_values(launch: Launch) -> dict[str, object]:
         values["log_retention_seconds"] = launch.peer.log_retention_seconds
         values["feed_retention_seconds"] = launch.peer.feed_retention_seconds
         values["trial_workers"] = launch.peer.trial_workers
+        values["attempt_placement"] = launch.peer.attempt_placement
         values["the presence of client_certificate_file"] = launch.client_certificate_file is not None
     return values

@@ -80,7 +80,7 @@ class WorkerPool:
         self._has_added_port_worker = False
         self._counters = SharedCounters.create_file(launch.data_directory, max_worker_count)
         self._attempts = None
-        if self._max_trial_count and launch.attempt_placement != "main":
+        if self._max_trial_count and launch.peer.attempt_placement != "main":
             self._attempts = AttemptRouter(process, peer, driver, self._counters)
         self._job_runner = cast(WorkerJobRunner, driver.job_runner)
         self._state = PeerState()
@@ -247,7 +247,7 @@ class WorkerPool:
             if len(tasks) > scaler.worker_count:
                 await self._retire_worker(self._first_trial_index + len(tasks) - 1)
             if self._attempts is not None:
-                is_delegating = switch.is_on or launch.attempt_placement == "workers"
+                is_delegating = switch.is_on or launch.peer.attempt_placement == "workers"
                 self._attempts.set_delegation(is_delegating)
                 self._job_runner.set_rotation(ATTEMPT_ROTATION_SECONDS if is_delegating else ROTATION_SECONDS)
             position, meter = get_position(), scaling.UtilizationMeter()

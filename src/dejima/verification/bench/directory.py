@@ -85,12 +85,13 @@ def add_mirror_processes(directory: Path) -> None:
 
 
 def copy_trial_workers(template: Path, directory: Path) -> None:
-    """Give each peer in `directory` the `trial_workers` that its peer.toml in `template` sets, if any."""
+    """Give each peer in `directory` the `trial_workers` and `attempt_placement` that it has in `template`."""
     for file in directory.glob("peers/*/peer.toml"):
         if (template_file := template / file.relative_to(directory)).exists():
-            worker_count = load_document(template_file).get_value("trial_workers", int, None)
-            if worker_count is not None:
-                add_peer_keys(directory, file.parent.name, {"trial_workers": worker_count})
+            document = load_document(template_file)
+            for key, value_type in (("trial_workers", int), ("attempt_placement", str)):
+                if (value := document.get_value(key, value_type, None)) is not None:
+                    add_peer_keys(directory, file.parent.name, {key: value})
 
 
 def add_peer_keys(directory: Path, peer: str, keys: Document) -> None:
