@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from dejima.backends.postgresql.database import PostgresqlDatabase
 
 MAX_UNSENT_OPERATION_BYTES = 256 << 10
+COLD_JOB_COUNT = 32
+"""A worker's first jobs compile statements and fill the caches of new connections, for up to 50 ms each."""
 
 OnResult = Callable[[Any], None]
 
@@ -50,6 +52,10 @@ class LinkToWorker(AdapterLink):
         self.stripe_owner = StripeOwner()
         self._pickled_operations: list[bytes] | None = []
         self._operation_bytes = 0
+
+    def can_take_job(self) -> bool:
+        """A cold worker gets one job at a time, so that no queue forms behind a slow one."""
+        return self._received_count >= COLD_JOB_COUNT or not self.running_jobs
 
     def add_applied_operations(self, pickled_operations: bytes | None) -> None:
         """Keep a result of `RowCache.select_operations` for the next `AdapterUpdate`."""

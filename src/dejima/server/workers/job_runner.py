@@ -102,11 +102,13 @@ class WorkerJobRunner(JobRunner):
 
         SKIP LOCKED with ORDER BY has no stripes, and such claims see each other only within one worker.
         """
-        first_link = self.links[0]
+        if not (links := [link for link in self.links if link.can_take_job()]):
+            return None
+        first_link = links[0]
         adapter = first_link.adapter
         if adapter.is_closed or adapter.get_problem() or all(map(adapter.requests.may_be_copy, steps)):
             return None
-        least_busy = min(self.links, key=lambda each: len(each.running_jobs))
+        least_busy = min(links, key=lambda each: len(each.running_jobs))
         if least_busy is not first_link and adapter.requests.has_claim(steps, is_ordered=True):
             return first_link
         return least_busy
