@@ -55,17 +55,18 @@ def test_validation_equals_a_comparison_with_each_commit(seed):
     assert results == {False, True}
 
 
-def test_claim_is_not_compared_with_the_commits_of_other_ranges(monkeypatch):
-    def create_claim_locks(zone):
-        span = create_range_span("rank", 0, 9, (zone,))
-        return {
-            HAS_SPANS: 0,
-            span: READ,
-            ("rank", zone): EXCLUSIVE,
-            ("rank", zone, 9): WRITE,
-            ("cab",): WRITE,
-        }
+def create_claim_locks(zone):
+    span = create_range_span("rank", 0, 9, (zone,))
+    return {
+        HAS_SPANS: 0,
+        span: READ,
+        ("rank", zone): EXCLUSIVE,
+        ("rank", zone, 9): WRITE,
+        ("cab",): WRITE,
+    }
 
+
+def test_claim_is_not_compared_with_the_commits_of_other_ranges(monkeypatch):
     history = CommitHistory(0)
     history.add_commit(create_claim_locks(0))
     history.begin_trial()
@@ -74,3 +75,14 @@ def test_claim_is_not_compared_with_the_commits_of_other_ranges(monkeypatch):
     monkeypatch.delattr(ComparedLocks, "has_conflict")
 
     assert not history.is_stale(create_claim_locks(1000), 2, {})
+
+
+def test_claim_behind_an_applied_predecessor_is_not_compared_with_the_commits_of_other_ranges(monkeypatch):
+    history, predecessor_locks = CommitHistory(0), create_claim_locks(1)
+    history.begin_trial()
+    for locks in (create_claim_locks(0), predecessor_locks, *map(create_claim_locks, range(2, 1000))):
+        history.add_commit(locks)
+    assert history.is_stale(create_claim_locks(1), 1, {})
+    monkeypatch.delattr(ComparedLocks, "has_conflict")
+
+    assert not history.is_stale(create_claim_locks(1), 1, {}, [predecessor_locks])

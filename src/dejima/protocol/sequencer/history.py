@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Iterable
-from itertools import islice
+from itertools import chain, islice, repeat
 from operator import itemgetter
 
 from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
@@ -13,11 +13,28 @@ _MAX_KEY_COUNT = 50_000
 _MAX_IDLE_KEY_COUNT = 2_000
 """Without a reader. The snapshot of the first session begins before that session counts as one."""
 
-_get_name = itemgetter(0)
+_get_first = itemgetter(0)
+
+
+class _Entry:
+    """The locks of one commit."""
+
+    __slots__ = ("_compared", "locks", "range_keys")
+
+    def __init__(self, locks: LockSet, range_keys: list[LockKey]) -> None:
+        self.locks = locks
+        self.range_keys = range_keys
+        """What `_ConflictIndex` has for it besides the keys of `locks`."""
+        self._compared: ComparedLocks | None = None
+
+    def has_conflict(self, other: ComparedLocks) -> bool:
+        if self._compared is None:
+            self._compared = ComparedLocks(self.locks)
+        return other.has_conflict(self._compared)
 
 
 class _ConflictIndex:
-    """The position of each key's last read and last write, which rules out a conflict without a scan.
+    """The position of each key's last read and last write, which narrows the search for a conflict.
 
     A span with leading values counts as one key for its whole range, as does each plain key in that range.
     """
@@ -35,32 +52,37 @@ class _ConflictIndex:
         self._read_positions.clear()
         self._write_positions.clear()
 
-    def add_commit(self, locks: LockSet, position: int) -> None:
+    def add_commit(self, locks: LockSet, position: int) -> list[LockKey]:
+        """Return the range keys of `locks`."""
         reads, writes = self._read_positions, self._write_positions
-        keys = self._list_keys(locks, position)
-        if keys is None or len(reads) + len(writes) > _MAX_KEY_COUNT:
-            return self.remove_commits(position)
-        for key, mode in keys:
+        range_keys = self._list_range_keys(locks, position)
+        if range_keys is None or len(reads) + len(writes) > _MAX_KEY_COUNT:
+            self.remove_commits(position)
+            return []
+        for key, mode in chain(locks.items(), range_keys):
             if mode & READ:
                 reads[key] = position
             if mode & WRITE:
                 writes[key] = position
+        return list(map(_get_first, range_keys))
 
-    def may_conflict(self, locks: LockSet, snapshot_position: int, last_position: int) -> bool:
-        """Return False only if no commit after `snapshot_position` conflicts with `locks`."""
+    def find_changed_keys(
+        self, locks: LockSet, snapshot_position: int, last_position: int
+    ) -> set[LockKey] | None:
+        """Return None, or keys of which each conflicting commit after `snapshot_position` has one."""
         reads, writes = self._read_positions, self._write_positions
-        keys = self._list_keys(locks, last_position)
-        if keys is None or snapshot_position < self._start_position:
-            return True
-        for key, mode in keys:
-            if (mode & READ and writes.get(key, 0) > snapshot_position) or (
-                mode & WRITE and reads.get(key, 0) > snapshot_position
-            ):
-                return True
-        return False
+        range_keys = self._list_range_keys(locks, last_position)
+        if range_keys is None or snapshot_position < self._start_position:
+            return None
+        return {
+            key
+            for key, mode in chain(locks.items(), range_keys)
+            if (mode & READ and writes.get(key, 0) > snapshot_position)
+            or (mode & WRITE and reads.get(key, 0) > snapshot_position)
+        }
 
-    def _list_keys(self, locks: LockSet, last_position: int) -> Iterable[tuple[LockKey, int]] | None:
-        """Return the indexed keys of `locks` with their modes, or None if a span has no leading values."""
+    def _list_range_keys(self, locks: LockSet, last_position: int) -> list[tuple[LockKey, int]] | None:
+        """Return the range keys of `locks` with their modes, or None if a span has no leading values."""
         lengths, range_keys = self._range_lengths, []
         for key, mode in locks.items() if HAS_SPANS in locks else ():
             if key[0] == SPAN and mode:
@@ -70,12 +92,10 @@ class _ConflictIndex:
                     lengths[key[1]] = len(range_key)
                     self.remove_commits(last_position)
                 range_keys.append(((SPAN, *range_key), mode))
-        if not lengths:
-            return locks.items()
-        for key, mode in locks.items():
+        for key, mode in locks.items() if lengths else ():
             if lengths.get(key[0]) == len(key) - 1:
                 range_keys.append(((SPAN, *key[:-1]), mode))
-        return [*locks.items(), *range_keys]
+        return range_keys
 
 
 class CommitHistory:
@@ -89,7 +109,7 @@ class CommitHistory:
         self._start_position = position
         self._evicted_positions: dict[tuple[str, int], int] = {}
         """By key name and mode, the position of the last evicted commit with such a lock."""
-        self._lock_sets: deque[ComparedLocks] = deque()
+        self._lock_sets: deque[_Entry] = deque()
         self._key_count = 0
         self._index = _ConflictIndex(position)
 
@@ -103,11 +123,12 @@ class CommitHistory:
 
     def add_commit(self, locks: LockSet) -> None:
         self.position += 1
+        range_keys = []
         if self.reader_count:
-            self._index.add_commit(locks, self.position)
+            range_keys = self._index.add_commit(locks, self.position)
         else:
             self._index.remove_commits(self.position)
-        self._lock_sets.appendleft(ComparedLocks(locks))
+        self._lock_sets.appendleft(_Entry(locks, range_keys))
         self._key_count += len(locks) + 1
         while self._key_count > (_MAX_KEY_COUNT if self.reader_count else _MAX_IDLE_KEY_COUNT):
             evicted = self._lock_sets.pop().locks
@@ -131,7 +152,8 @@ class CommitHistory:
             locks = select_missing(locks, protected)
         if snapshot_position < self._start_position:
             return any(locks.values())
-        if not self._index.may_conflict(locks, snapshot_position, self.position):
+        changed_keys = self._index.find_changed_keys(locks, snapshot_position, self.position)
+        if changed_keys is not None and not changed_keys:
             return False
         if commit_count > len(self._lock_sets) and any(
             self._evicted_positions.get((name, other_mode), 0) > snapshot_position
@@ -140,13 +162,23 @@ class CommitHistory:
             if mode and mode | other_mode == EXCLUSIVE
         ):
             return True
-        compared, ignored_ids = ComparedLocks(locks), set(map(id, ignored))
-        others = islice(self._lock_sets, commit_count)
-        return any(id(other.locks) not in ignored_ids and compared.has_conflict(other) for other in others)
+        ignored_ids = set(map(id, ignored))
+        others = [
+            other
+            for other in islice(self._lock_sets, commit_count)
+            if (
+                changed_keys is None
+                or not (
+                    changed_keys.isdisjoint(other.range_keys) and other.locks.keys().isdisjoint(changed_keys)
+                )
+            )
+            and id(other.locks) not in ignored_ids
+        ]
+        return bool(others) and any(map(_Entry.has_conflict, others, repeat(ComparedLocks(locks))))
 
 
 def _list_name_modes(locks: LockSet) -> Iterable[tuple[str, int]]:
     """Return the name of each key, or of the keys that a span covers, with its mode."""
     if HAS_SPANS not in locks:
-        return zip(map(_get_name, locks), locks.values(), strict=True)
+        return zip(map(_get_first, locks), locks.values(), strict=True)
     return [(key[1] if key[0] == SPAN else key[0], mode) for key, mode in locks.items() if mode]
