@@ -138,7 +138,7 @@ def test_list_that_a_click_has_paused_says_so_until_it_is_resumed(page, peer):
 
 
 @pytest.mark.parametrize("width", [320, 540, 1000])
-def test_narrow_window_breaks_no_word(page, peer, width):
+def test_narrow_window_breaks_no_word_and_shows_each_status(page, peer, width):
     transaction_id = "dispatcher_north-12-1234567.12"
     replies = MemberReplies("fleet", 1.0, [("fleet", 1.1, 0), ("dispatcher_north", 2.5, 0)])
     refusal = create_refusal(Status.REJECTED, message="the fare exceeds the agreed maximum for passengers")
@@ -151,6 +151,11 @@ def test_narrow_window_breaks_no_word(page, peer, width):
     expect(page.locator("#rejections")).to_contain_text("1,234rule_rejectedno vehicle is available")
     assert page.evaluate(BROKEN_WORDS_SCRIPT) == []
     assert page.evaluate("document.documentElement.scrollWidth") <= width
+    for list_id in ("transactions", "refusals"):
+        table = page.locator(f"#{list_id}")
+        status_box = table.get_by_role("cell", name="rejected", exact=True).bounding_box()
+        container_box = table.locator("..").bounding_box()
+        assert status_box["x"] + status_box["width"] <= container_box["x"] + container_box["width"]
 
 
 def test_pending_write_names_the_member_that_it_awaits_and_later_shows_its_outcome(page, peer):
