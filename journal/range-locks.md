@@ -64,7 +64,7 @@ The locks of one write at a dispatcher, from its row operations to their release
 
 Each value is now encoded once for all keys of a row, and the lock table, the span index and the history's eviction filter their keys in C. So a write runs
 fewer bytecodes than before, but hashes two or three more keys and parses a time. In a hot loop that leaves 1 to 3 µs, of several milliseconds per write.
-Its prepare record grows by 140 to 230 bytes. The span index used to index the keys of a name for ever once it had seen a span of it, and now forgets the name.
+A whole write of three members in the simulator ran 66,227 bytecodes before and 66,213 after. Its prepare record grows by 140 to 230 bytes. The span index used to index the keys of a name for ever once it had seen a span of it, and now forgets the name.
 
 ## Checks
 
