@@ -6,7 +6,7 @@ from dejima.engine.jobs import RunTrials
 from dejima.frontends.monitor import TransactionMonitor
 from dejima.model.transactions import Status
 from dejima.protocol.interface import RejectionCount
-from dejima.protocol.messages import Confirm, Delta, Vote
+from dejima.protocol.messages import Confirm, Delta, Finished, Vote
 from dejima.verification.simulation.actions import UpdateItem
 from tests.protocol import test_coalescing as coalescing
 from tests.protocol import test_range_batches as batches
@@ -70,6 +70,23 @@ def test_write_of_a_coalesced_attempt_names_only_its_own_members():
     timelines = [describe_transaction(scenario, each) for each in writes]
     assert len({each.transaction_id.partition(".")[0] for each in timelines}) == 1
     assert list(map(list_names, timelines)) == ["ab", "ac"]
+
+
+def test_origin_of_a_transferred_write_learns_only_of_that_writes_members():
+    scenario = batches.create_scenario()
+    bookings = batches.book_rides(scenario, range(30))
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+
+    fleets = {ride: "gf"[vehicle % 2] for vehicle, ride in batches.get_assignments(scenario).items()}
+    for ride, booking in enumerate(bookings):
+        members = describe_transaction(scenario, booking).members
+        assert {each.name for each in members} == {booking.origin, "d", fleets[ride]}
+        assert None not in [each.confirmation_seconds for each in members]
+    for app in batches.APPS:
+        messages = scenario.list_messages(Finished, sender="d", receiver=app)
+        replies = [each for message in messages for each in (message.replies or {}).values()]
+        assert replies
+        assert {name for each in replies for name, *_ in each.votes + each.confirmations} <= {app, *"dfg"}
 
 
 def test_pending_write_reports_its_outcome_under_the_same_id():
