@@ -30,6 +30,8 @@ waited for a second were refused. The time did not depend on any table's size. A
 
 I expected one slow catalog query. An opening is 45 queries of at most 9 ms, two connections and the compilation, and the check is as diffuse: six connections and five runs of the script.
 
-Django's three statements, on a private table of a million rows, pause commits for about 1.0 s on a busy machine, because each recorded statement costs the check 30 ms.
+Each of Django's three statements costs the check 30 ms. In alternating runs on a busy machine, they paused commits for 680, 749 and 875 ms with 20,000 rows,
+for 788 and 902 ms with a million, and for 1,009 ms with four million. Each larger run was 110 to 150 ms slower than its neighbour, for a reason that I have not found.
+Earlier runs with a million rows took 1,006 to 1,175 ms, so the aim of 1 s is not met reliably.
 The remaining large step is to check the script while writes continue, under locks of only the tables that it touches, which would leave about 0.45 s. It is not built:
 the check's own table locks would block applies, which end such a connection, and the upgrade to the peer lock can deadlock (framework-migrations.md).
