@@ -180,7 +180,7 @@ class CatchUp:
         """Run the putbacks before a switch stops the writes of other members for them."""
         changes = current.list_changes()
         cause, is_final = yield from self._try_changes(changes)
-        row = (yield from self._find_refused_row(changes)) if is_final else ""
+        row = (yield from self._find_refused_row(changes, cause)) if is_final else ""
         if self._pass is not current:
             return
         if not cause:
@@ -201,12 +201,15 @@ class CatchUp:
         cause = _describe_refusal(step, trial)
         return cause, bool(cause) and (refusal is None or refusal.status is Status.REJECTED)
 
-    def _find_refused_row(self, changes: _Changes) -> Procedure[str]:
-        """Bisect `changes` for one that is refused by itself. Return a prefix that names it, or ""."""
+    def _find_refused_row(self, changes: _Changes, cause: str) -> Procedure[str]:
+        """Bisect `changes` for one that is refused for `cause`. Return a prefix that names it, or "".
+
+        Half of them can be refused for another cause, such as a foreign key to a row of the other half.
+        """
         while len(changes) > 1:
             first_half, second_half = changes[: len(changes) // 2], changes[len(changes) // 2 :]
-            changes = first_half if (yield from self._try_changes(first_half))[0] else second_half
-        if not (changes and (yield from self._try_changes(changes))[0]):
+            changes = first_half if (yield from self._try_changes(first_half))[0] == cause else second_half
+        if not changes or (yield from self._try_changes(changes))[0] != cause:
             return ""
         group, (table, key, _, _) = changes[0]
         return f"key {list(key)} of {group}_{table}: "
