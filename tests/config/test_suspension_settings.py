@@ -24,6 +24,16 @@ def test_suspendable_members_are_collected(tmp_path):
     assert [group.suspendable for group in alliance.groups.values()] == [{"item": ("b",)}, {}]
 
 
+def test_group_template_names_its_member(tmp_path):
+    alliance = create_item_alliance("ab", "ac")
+    table = alliance.document["groups"]["ab"]["tables"]["item"] | {"suspendable": ["{member}"]}
+    group = {"for_each": "fleets", "members": ["a", "{member}"], "tables": {"item": table}}
+    alliance.document |= {"member_sets": {"fleets": ["b", "c"]}, "groups": {"a{member}": group}}
+    alliance.document["suspension"] = {"controller": "a"}
+    groups = load_alliance(alliance.write_directory(tmp_path)).groups
+    assert [group.suspendable for group in groups.values()] == [{"item": ("b",)}, {"item": ("c",)}]
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [

@@ -78,7 +78,8 @@ def test_only_the_controller_decides(scenario):
 
 
 def test_controller_without_witnesses_suspends_nobody(scenario):
-    for witness in "w1", "w2":
+    """If one witness accepted the switch, a party's seal could complete it."""
+    for witness in "w1", "w2", "w3":
         scenario.hold_messages(sender="d", receiver=witness)
     scenario.isolate_members("f")
     scenario.run_for(3 * TIMEOUT_SECONDS)
@@ -207,6 +208,20 @@ def test_large_write_omits_a_suspended_member(max_key_count):
         assert scenario.get_counter("large_trials") >= 4
         scenario.heal_and_check()
     assert scenario.get_counter("catch_up_scans") == (max_key_count == 10)
+
+
+def test_row_limit_applies_to_the_net_changes_of_a_catch_up():
+    scenario = SuspensionScenario(settings=Settings(max_changed_rows=30))
+    reconnect = scenario.suspend_members("f")
+    for start in range(2, 62, 20):
+        insert_tariffs(scenario, start, start + 20)
+    reconnect()
+    scenario.wait_until(lambda: "max_changed_rows" in scenario.nodes["f"].get_status().suspension, 10.0)
+    for start in (2, 22):
+        sql = f"DELETE FROM tariff WHERE id BETWEEN {start} AND {start + 19}"
+        assert scenario.run_sql("a", sql) == "committed"
+    scenario.heal_and_check()
+    assert scenario.get_value("f", "tariff", row_id=61) == scenario.get_value("a", "tariff", row_id=61)
 
 
 def test_hot_row_pauses_once_for_a_resumption(scenario):
