@@ -130,6 +130,7 @@ def summarize_outages(history: History, log: OutageLog, timeout_seconds: float) 
     )
     statistics: defaultdict[str, Statistics] = defaultdict(Statistics)
     refusals: Counter[str] = Counter()
+    failure_counts: Counter[str] = Counter()
     hot_commits: list[Sample] = []
     for sample in history.read_samples():
         if sample.latency_class not in SHARED_CLASSES or sample.origin in nodes:
@@ -137,17 +138,20 @@ def summarize_outages(history: History, log: OutageLog, timeout_seconds: float) 
         route = history.get_route(sample)
         if sample.kind == "hot" and sample.status is Status.COMMITTED:
             hot_commits.append(sample)
+        if sample.kind in REPORTED_KINDS and not sample.is_expected:
+            failure_counts[sample.kind] += 1
         if not start_seconds <= sample.scheduled_time < end_seconds:
             continue
         if sample.kind in REPORTED_KINDS:
             statistics[sample.kind].add_sample(sample, route, load.timeout_seconds)
         elif not nodes.isdisjoint(route):
-            refusals[sample.error.partition(":")[0] or sample.status] += 1
+            refusals[sample.error.partition(":")[0] or sample.status.value] += 1
     return {
         "interval_seconds": [round(start_seconds, 3), round(end_seconds, 3)],
         "other_members": {
             kind: statistics[kind].create_report() for kind in REPORTED_KINDS if kind in statistics
         },
+        "failure_counts": dict(failure_counts),
         "writes_that_need_the_fleets": dict(refusals),
         "suspensions": [
             entry for node in sorted(nodes) for entry in _describe_suspensions(node, log, hot_commits)
@@ -170,7 +174,11 @@ def _describe_suspensions(node: str, log: OutageLog, hot_commits: list[Sample]) 
         nearby = [
             each for each in hot_commits if abs(each.finished_time - resume_seconds) < _PAUSE_MARGIN_SECONDS
         ]
-        gaps = [later - earlier for earlier, later in pairwise(sorted(each.finished_time for each in nearby))]
+        gaps = [
+            later - earlier
+            for earlier, later in pairwise(sorted(each.finished_time for each in hot_commits))
+            if earlier <= resume_seconds and later > resume_seconds - _PAUSE_MARGIN_SECONDS
+        ]
         yield {
             "node": node,
             "kind": first.fault.kind,
@@ -197,6 +205,7 @@ def describe_outages(report: Report) -> Iterator[str]:
             f"{kind} of other members from {start_seconds:.1f} to {end_seconds:.1f} s: {percent:.2f}% of "
             f"{entry['count']} committed or rightly rejected, p99 {entry['p99_ms']} ms"
         )
+    yield f"their failures during the whole load: {report['failure_counts']}"
     yield f"their writes that need the absent fleets: {report['writes_that_need_the_fleets']}"
     for entry in report["suspensions"]:
         yield (
