@@ -42,20 +42,71 @@ Two further designs were rejected on paper.
   now pings for all, and sends `Health` when its findings change.
 - **A reconfiguration can stop the workers.** That aborts every attempt in flight, and the tracker is also enabled for a moment by a neighbor's restart. Workers now finish
   what they have validated, and only an attempt that needs another trial returns to the main process.
-- **The protocol's own code is most of the main thread.** It is about a fifth. The rest is paid per pass of the loop: wake-ups, TLS records, the submission of syncs, and the
-  round trips of applies and trial jobs.
+- **The turns of a queue can go to one worker.** A turn with a write of this peer must run in the main process, so the turns alternated between two processes
+  and could not pipeline. The p50 of hot writes rose from 74 to 98 ms to about 235 ms. All turns now stay in the main process.
+- **The main thread gets less busy.** Below saturation it hardly does. Most of its time is paid per pass of the loop, for wake-ups, TLS records, syncs and applies,
+  and an attempt in a worker wakes it as often as one of its own. A first run showed 27% instead of 43%, but only because its machine stalled, which made larger batches.
+  What rises is the rate at which it saturates.
+- **The stubs cannot drive range batches.** They voted with revision 1, which the witnesses count among a peer's lost revisions, so they voided every commit record.
 
 ## Results
 
-`production` with 4 apps, 2 dispatchers and 12 fleets at `--scale 0.03`, 700 writes/s and round trips of 3 ms, on 16 cores of a busy machine with 6 to 7% stolen time.
-Each dispatcher had two workers. One run each, and both verified. The latencies of these runs say nothing: the generator itself stalled for 640 ms in the second.
+### Below saturation
 
-| Workers run | A dispatcher's main thread | Its workers | CPU ms per write: main thread, workers |
-|---|---|---|---|
-| Trials | 43% | 37% | 1.21, 1.11 |
-| Attempts | 27% | 59% | 0.83, 1.69 |
+`production` with 4 apps, 2 dispatchers and 12 fleets at `--scale 0.03`, 600 writes/s and round trips of 3 ms, on 16 cores. Each dispatcher had two workers. One run each, and both verified.
 
-Of 13,569 attempts in workers, 169 moved.
+| Workers run | Standard p50, ms | Hot p50, ms | A dispatcher's main thread | Its workers | CPU ms per write: main thread, workers |
+|---|---|---|---|---|---|
+| Trials | 42 | 59 | 46% | 34% | 1.58, 1.16 |
+| Attempts | 41 | 57 | 44% | 57% | 1.50, 1.94 |
+
+So they cost a quarter more CPU time at a dispatcher, and belong only at one whose main thread is nearly full.
+
+### At saturation
+
+One machine saturates with the other nodes first, so stubs replace them, as in [multi-core-layouts.md](multi-core-layouts.md). `benchmarks/dispatcher_alone.py` in 4469819b also votes on range batches.
+The dispatcher and its database had 8 AMD EPYC cores, with 20 fleets, Zipf-distributed zones and three workers. The stubs add 10 ms. These are p50/p99 in ms of ordered claims, in three alternating pairs
+at 5b80d3bd. Each step took 3 s, and a run ended once its p50 exceeded 80 ms. The first pair had up to one core stolen. After each run, the dispatcher's rows equaled the confirmed bookings.
+
+| Bookings/s | Workers run trials | Workers run attempts |
+|---|---|---|
+| 750 | 90/191, 61/160, 58/131 | 52/111, 32/50, 32/50 |
+| 938 | –, 155/314, 79/151 | 79/185, 39/69, 41/98 |
+| 1,172 | –, –, 297/611 | 112/182, 57/117, 63/154 |
+| 1,465 | | –, 97/325, 68/200 |
+
+With trials, the main thread was 94% busy from the first step, while the workers had one core's work together. With attempts, it and the busiest worker were both above 90% from 1,172/s.
+
+`CommitHistory.is_stale` then took 14% of the main thread, and 52% in overload. A claim's applied predecessor has written its range, so the index could not rule a conflict out, and every later commit was compared.
+It now compares only those that have a changed key, and takes 4%. The rest is flat:
+
+| Piece of the main thread at 1,836 bookings/s | Share |
+|---|---|
+| The history: 9% to add a commit, and 4% to validate | 13% |
+| Granting and releasing locks | 10% |
+| Decoding the workers' batches | 8% |
+| The apply | 7% |
+| Creating a `RemoteAttempt`, also for each write that only waits in a range's queue | 5% |
+| The log's syncs; its archive, in another thread | 4%; 4% |
+
+### Conflicts
+
+In virtual time, with channels of up to 0.5 ms and three workers at each peer:
+
+| Load | One process | Workers |
+|---|---|---|
+| 300 claims/s of one range, of which 10% are cancelled: p50/p99 in ms; aborts | 30/46; 15 | 32/45; 15 |
+| 100 writes/s on 30 rows at 5 peers: p99 in ms; aborts | 124; 52 | 194 to 251; 81 to 106 |
+
+The second is the worst case found. A moved attempt leaves the sequencer's wait queue, so a younger one can take its lock, and it cannot follow holders in two processes.
+
+## What is left
+
+1. **The applier.** It would take 7% from the sequencer, and with the operations left encoded, part of the 8% for decoding.
+2. **A lighter record for a queued write**, and one validation per worker: a worker could check its own commits, so that the history would not index the keys that only it uses.
+3. **Slots by load.** They are dealt in turn, so the worker of the busiest zone saturates first.
+4. **A peer that tracks trials has no attempts in workers.** That lasts for a whole join, and from an eviction until its rows are released.
+5. **Clients' writes,** below.
 
 ## Clients
 
