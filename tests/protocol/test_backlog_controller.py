@@ -54,6 +54,16 @@ def test_overload_keeps_the_capacity_with_a_short_backlog(factor):
     assert server.open_count <= 0.3 * CAPACITY
 
 
+def test_standing_backlog_of_fixed_pools_is_an_overload():
+    server = Server()
+    server.run_load(CAPACITY / 2, 5)
+    server.run_load(1.7 * CAPACITY, 1)
+
+    server.run_load(CAPACITY, 5)
+
+    assert server.open_count <= 0.3 * CAPACITY
+
+
 def test_limit_ends_after_the_overload():
     server = Server()
     server.run_load(CAPACITY / 2, 5)

@@ -31,6 +31,8 @@ _TARGET_FACTOR = 0.4
 """These two multiply `max_queue_delay_ms`: the work that is open when an overload begins, and during one."""
 _MIN_BACKLOG_COUNT = 16
 _GROWTH_FACTOR = 1.2
+_STANDING_SECONDS = 3.0
+"""Half the backlog for this long is an overload too: it cannot grow if the clients have fixed pools."""
 _COLD_TRIAL_COUNT = 500
 _COLD_SECONDS = 1.0
 """During its first trials, a process connects and compiles. Its backlog may then grow for this long."""
@@ -85,6 +87,9 @@ class BacklogController:
         """The `open_count` at which an overload begins. It is finite only while there is a backlog."""
         self._backlog_time = 0.0
         """When `_overload_count` became finite."""
+        self._standing_start: Sample | None = None
+        self._idle_window_count = 0
+        """Since `_standing_start`, the windows that were not busy, less those that were."""
         self._end_rate, self._trial_rate = _Rate(), _Rate()
         self._samples = [Sample(now, 0, 0, 0, 0)]
         """The last one of the previous window, and those of the current one."""
@@ -116,6 +121,7 @@ class BacklogController:
         is_busy = load_ratio >= 1 or last.apply_count > last.open_count / 2
         # Attempts end some time after their trials, so only those show the capacity at a sudden increase.
         self._check_growth(last, max(capacity, trial_rate), is_busy)
+        self._check_standing(last, capacity, load_ratio >= 1)
         self.max_trial_count = math.inf
         if self.limit < math.inf:
             self.max_trial_count = max(trial_rate * self._target_seconds, _MIN_BACKLOG_COUNT)
@@ -132,14 +138,30 @@ class BacklogController:
                 and sample.time < self._backlog_time + _COLD_SECONDS
             ):
                 return
-            first_limit = 2 * capacity * self._target_seconds / math.sqrt(self._count_origins())
-            self.limit = max(min(self.limit, first_limit), MIN_LIMIT)
-            self._overload_count = math.inf
-            self._continue_draining(sample)
+            self._begin_overload(sample, capacity)
         elif self._overload_count == math.inf:
             # A steady backlog has a Poisson distribution. Allow for three standard deviations.
             self._overload_count = _GROWTH_FACTOR * open_count + 3 * math.sqrt(open_count)
             self._backlog_time = sample.time
+
+    def _check_standing(self, sample: Sample, capacity: float, is_busy: bool) -> None:
+        start = self._standing_start
+        if sample.open_count <= _MIN_BACKLOG_COUNT + capacity * self._backlog_seconds / 2:
+            self._standing_start = None
+        elif start is None or sample.time < self._draining_end_time:
+            self._standing_start, self._idle_window_count = sample, 0
+        elif sample.time < start.time + _STANDING_SECONDS:
+            self._idle_window_count += -1 if is_busy else 1
+        else:
+            self._standing_start = None
+            if self._idle_window_count < 0 and sample.open_count > _DRAINING_FACTOR * start.open_count:
+                self._begin_overload(sample, capacity)
+
+    def _begin_overload(self, sample: Sample, capacity: float) -> None:
+        first_limit = 2 * capacity * self._target_seconds / math.sqrt(self._count_origins())
+        self.limit = max(min(self.limit, first_limit), MIN_LIMIT)
+        self._overload_count = math.inf
+        self._continue_draining(sample)
 
     def _continue_draining(self, sample: Sample) -> None:
         """The trials of a backlog finish long before its attempts end, so both count."""

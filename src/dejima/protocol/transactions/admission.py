@@ -24,8 +24,8 @@ Route = tuple[str, ...]
 
 _EARLY_FRACTION = 0.8
 """Of a limit. Writes beyond it get no trial, so that few are refused after theirs."""
-_SESSION_FRACTION = 0.5
-"""For interactive transactions. A pool's next one arrives just as its last one ends, and would take all."""
+_SESSION_FRACTION = 0.3
+"""For interactive transactions. Each holds a client's pooled connection, which its reads may need."""
 _MAX_SESSION_TEMPLATE_COUNT = 3
 _ROUTE_MEMORY_SECONDS = 30.0
 _PROBES_PER_SECOND = 20
