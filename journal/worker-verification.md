@@ -24,13 +24,15 @@ abort. No correct node can cause that recall, and the sequencer now ignores it.
 
 ## Simulation
 
+The seeds are spread over the commits that built the workers.
+
 | Kind of run, with `--workers` | Seeds | Violations |
 |---|---|---|
-| Ordinary | 690 | 0 |
-| Without faults, with slow channels and misrouted messages | 400 | 0 |
-| Ordered claims; their batches | 374; 274 | 0 |
-| Overload | 124 | 0 |
-| Reconfiguration; standbys | 124; 124 | 0 |
+| Ordinary | 1,190 | 0 |
+| Without faults, with slow channels and misrouted messages | 600 | 0 |
+| Ordered claims; their batches | 574; 474 | 0 |
+| Overload | 224 | 0 |
+| Reconfiguration; standbys; suspension | 224; 204; 160 | 0 |
 
 One overload seed exceeded its 60 CPU seconds, because each event validated about 150 open attempts. It passed in 22 s without that.
 
@@ -54,6 +56,10 @@ CI therefore uses scripted schedules for all but the first.
 |---|---|---|---|
 | 2,500 | 482 | 8 | Verified |
 | 900, with `--audit` | 578 | 9 | Verified, and the history checker found no violation |
+| The same, at a later commit | 508 | 8 | Verified. The checker reported 969 local writes that found no free SQL connection within 5 s. |
+| That commit, with workers that run only trials | 474 | 8 | The same, with 948 |
+
+Those refusals break the promise that local writes stay available, in both layouts. Whether the commit or the machine's load made the difference is not known.
 
 The prototype's mismatch was not reproduced. Its code allows one explanation that was not tested: a worker sent an `ABORTED` vote at once but a
 `YES` only after its sync, and the stub ignored the votes' sequence numbers. It could then end a booking, decide it too, and count the confirmation of an unknown attempt.
