@@ -1,5 +1,6 @@
 """Prints a report for a person and saves it for a program."""
 
+import math
 from collections.abc import Iterable, Iterator
 from itertools import islice
 from pathlib import Path
@@ -183,8 +184,9 @@ def _create_pause_table(pauses: Report) -> Table:
     for name, relations in sorted(pauses["classes"].items(), reverse=True):
         for relation in filter(relations.__contains__, RELATIONS):
             entry, baseline = relations[relation], relations.get("baseline")
+            has_ratio = baseline and math.isfinite(baseline["p99_ms"])
             latencies = (f"{entry[percentile]:.1f}" for percentile in PERCENTILES)
-            ratio = f"{entry['p99_ms'] / baseline['p99_ms']:.2f}" if baseline else ""
+            ratio = f"{entry['p99_ms'] / baseline['p99_ms']:.2f}" if has_ratio else ""
             table.add_row(
                 f"{name} {relation}", str(entry["count"]), str(entry["infinite_count"]), *latencies, ratio
             )
