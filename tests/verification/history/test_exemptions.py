@@ -26,6 +26,7 @@ def create_evidence(peers, status, error, faults=(), **fields):
     [
         (Status.OVERLOADED, "queue_full", {}, "pause", "partition"),
         (Status.OVERLOADED, "queue_timeout", {}, "pause", "partition"),
+        (Status.OVERLOADED, "pool_timeout", {}, "kill", "partition"),
         (Status.OVERLOADED, "timeout", {}, "pause", "partition"),
         (Status.OVERLOADED, "lock_not_available", {}, "kill-backend", "pause"),
         (Status.OVERLOADED, "conflict", {}, "kill-backend", "pause"),

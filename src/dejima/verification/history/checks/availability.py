@@ -20,6 +20,7 @@ _CAUSES = {
     "queue_full": _MEMBER_KINDS,
     "queue_timeout": _MEMBER_KINDS,
     "timeout": _MEMBER_KINDS,
+    "pool_timeout": _MEMBER_KINDS,
 }
 """The faults of the origin's own member that warrant each error."""
 _CONFLICT_CODES = ("conflict", "lock_not_available")
