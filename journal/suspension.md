@@ -52,7 +52,7 @@ and a controller that has lost its log could reuse a number.
 | **The required members log each missed key once, before their vote** | Chosen. The copy of a join then sends those keys' current rows, into a buffer. |
 
 The member runs its putbacks twice: once before the switch, so that a rejected catch-up stops nobody's writes, and once under the switch's locks.
-So the pause grows with the missed rows, by about 15 µs for each on SQLite. Reusing the first trial would shorten it, but it would have to be validated against the member's own local writes.
+So the pause grows with the missed rows, by about 18 µs for each on SQLite and 60 µs on PostgreSQL. Reusing the first trial would shorten it, but it would have to be validated against the member's own local writes.
 
 ## Flapping
 
@@ -70,6 +70,7 @@ another 1.8 s of hot writes when it fails again. A first delay above 5 s would a
 | `dejima simulate --suspension --seed 100 --count 200` | No violation in 220 suspensions, 184 rejected catch-ups, 135 crashes during a switch and 276 promotions of the controller's replicas |
 | Six rules removed from the code | The first nine seeds found each. |
 | `dejima history run --suspension --faults 20` | No violation in 8,466 commits, with 447 missed writes |
+| The same with `--database mixed --seed 2 --faults 40` | No violation in 13,813 commits, with 1,072 missed writes. Its first run reported 18 refused local writes: their peer was down, and the checker knew no cause for a timeout of the client's pool. |
 
 The history checker's first run had no missed write: random faults are shorter than a timeout and seldom hit a fleet. Each round now begins with such an outage.
 
