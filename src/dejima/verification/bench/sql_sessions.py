@@ -37,6 +37,8 @@ class SessionPool:
         size: int,
         timeout_seconds: float,
         notifying_fraction: float = 0.0,
+        *,
+        drops_late_operations: bool = False,
     ) -> None:
         """`size` is fixed, because the SCRAM exchange of a new connection stalls the load generator.
 
@@ -44,6 +46,7 @@ class SessionPool:
         As many others write the table of `dejima.verification.bench.unmanaged_notes`, if the member has it.
         """
         self._notifying_fraction = notifying_fraction
+        self._drops_late_operations = drops_late_operations
         self._unmanaged_fraction = 0.0
         self._url = url
         self._tls_context = tls_context
@@ -79,14 +82,14 @@ class SessionPool:
         """Run `operation`, and later call `reply` once, unless the pool is closed.
 
         The status is `pending` only if a write without an idempotency `key` loses the outcome of its COMMIT.
-        An operation whose timeout passes while it waits for a connection is not sent.
+        With `drops_late_operations`, one whose timeout passes while it waits for a connection is not sent.
         """
 
         async def run_operation() -> None:
             start_time = time.monotonic()
             async with self._semaphore:
                 wait_seconds = time.monotonic() - start_time
-                if wait_seconds > self._timeout_seconds:
+                if self._drops_late_operations and wait_seconds > self._timeout_seconds:
                     message = f"no SQL connection was free within timeout_seconds={self._timeout_seconds:g}"
                     response = Response(status=Status.OVERLOADED, error=ErrorBody("pool_timeout", message))
                 elif operation.latency_class is LatencyClass.READ:
