@@ -183,3 +183,23 @@ def test_local_write_does_not_time_out_behind_shared_writes():
     assert [write.replies[-1].outcome.error.code for write in shared_writes if write.replies] == [
         "queue_timeout"
     ]
+
+
+def test_timeouts_at_a_slow_member_do_not_refuse_the_writes_of_another_group():
+    scenario = create_rule_scenario(
+        a=(SCHEMA, SHARE, OTHER_SHARE), b=(SCHEMA, SHARE), c=(SCHEMA, OTHER_SHARE)
+    )
+    assert run_write(scenario, INSERT.format(-1)).status is Status.COMMITTED
+    scenario.hold_messages(Vote, sender="b")
+    slow_writes, other_writes = [], []
+    for row_id in range(1, 201):
+        slow_writes.append(
+            scenario.submit_transaction("a", SqlAction(INSERT.format(row_id)), timeout_seconds=1)
+        )
+        if row_id % 50 == 0 and row_id > 50:
+            other_writes += submit_writes(scenario, [-row_id])
+        scenario.run_for(0.04)
+    scenario.run_for(2)
+
+    assert {write.replies[-1].outcome.error.code for write in slow_writes} == {"timeout"}
+    assert [write.status for write in other_writes] == [Status.COMMITTED] * 3
