@@ -416,3 +416,19 @@ def test_row_with_a_claimed_flag_is_released_if_no_path_replaces_it():
 
     assert scenario.list_messages(Delta, sender="b", receiver="c")[0].provisional_steps == (0,)
     assert scenario.select_rows("e", "SELECT secret FROM item WHERE id = 2") == [(SECRET,)]
+
+
+def test_batch_does_not_release_the_step_that_a_relay_refuses():
+    """Member d gets two flags for the last row. Only outside a batch does it forward the right one."""
+    scenario, writes = create_claim_scenario(has_waiting_detour=True), []
+    for row in (*((row_id, 0, 1) for row_id in range(2, 8)), (8, SECRET, 0)):
+        writes.append(scenario.submit_transaction("a", SqlAction(f"INSERT INTO item VALUES {row}")))
+        scenario.run_for(0.001)
+
+    def list_secret_deltas(receiver):
+        deltas = scenario.list_messages(Delta, receiver=receiver)
+        return [delta for delta in deltas if str(SECRET) in repr(delta.steps)]
+
+    assert set(map(scenario.wait_for_status, writes)) == {Status.COMMITTED}
+    assert any(delta.header.batch for delta in list_secret_deltas("c"))
+    assert list_secret_deltas("e") == []

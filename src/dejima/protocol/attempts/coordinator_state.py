@@ -7,7 +7,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from dejima.engine.amendments.versions import AMENDMENT_PENDING
-from dejima.engine.interface import Trial
+from dejima.engine.interface import PUTBACK_MISMATCH, Trial
 from dejima.model.transactions import MemberReplies, Refusal
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.consensus.watches import WatchQuorum
@@ -15,6 +15,7 @@ from dejima.protocol.consensus.witness_messages import PeerRevisions
 from dejima.protocol.interface import InvalidStateError, check_invariants
 from dejima.protocol.membership.labels import GroupsByLabel
 from dejima.protocol.messages import Hint, Vote, VoteType
+from dejima.protocol.refusals import NON_CONVERGENT
 
 
 class Conflict(Struct):
@@ -42,7 +43,7 @@ class StepsRefused(Struct):
 
 
 class StepsUnsettled(Struct):
-    """The refusals of `steps` are not final before a `Proceed`, which could disclose later steps."""
+    """The refusals of `steps` are not final before a `Proceed`, which could disclose them or later ones."""
 
     steps: tuple[int, ...]
 
@@ -202,7 +203,8 @@ class CoordinatorState:
     def list_unsettled_steps(self) -> tuple[int, ...]:
         """Return the steps of a batch for which a peer does not forward a later step that one withholds.
 
-        The changes that it does not forward may hide what the waiting peer withholds.
+        The changes that it does not forward may hide what the waiting peer withholds. So may those of the
+        refused step itself if its inputs contradict each other: only outside a batch are they forwarded.
         """
         participation, vote_types = self.participation, self.non_yes_votes.values()
         batch, execution = participation.header.batch, participation.execution
@@ -211,9 +213,13 @@ class CoordinatorState:
         if VoteType.RETRACTED in vote_types:
             return tuple(execution.results)
         refused = filter(participation.cascade.is_step_shared, self.collect_refusals().keys() - batch.probes)
-        steps = tuple(sorted(refused))
+        if not (steps := tuple(sorted(refused))):
+            return ()
+        refusals = (vote.refusals.get(steps[0]) for vote in self.votes.values() if vote.refusals)
+        is_contradicted = any(each and each.code in (NON_CONVERGENT, PUTBACK_MISMATCH) for each in refusals)
+        first_unsafe_step = steps[0] if is_contradicted else steps[0] + 1
         waiting = (vote for vote in self.votes.values() if vote.vote_type is VoteType.WAITING)
-        return steps if steps and any(vote.last_withheld_step > steps[0] for vote in waiting) else ()
+        return steps if any(vote.last_withheld_step >= first_unsafe_step for vote in waiting) else ()
 
     def is_blocked(self) -> bool:
         """Return whether the attempt may be in a deadlock. Any other is about to finish."""
