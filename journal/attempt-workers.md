@@ -62,6 +62,9 @@ Two further designs were rejected on paper.
 
 So they cost a quarter more CPU time at a dispatcher, and belong only at one whose main thread is nearly full.
 
+A hot zone behaves alike. With `--hot-zone-rate 170` and 50 other writes/s, its bookings had a p50/p99 of 48/101 and 56/128 ms with trials in three workers, and of 50/120 and 65/137 ms
+with attempts. The dispatcher's main thread was 78 and 80% busy with trials, and at most 67% with attempts. The runs alternated, and all verified.
+
 ### At saturation
 
 One machine saturates with the other nodes first, so stubs replace them, as in [multi-core-layouts.md](multi-core-layouts.md). `benchmarks/dispatcher_alone.py` in 4469819b also votes on range batches.
