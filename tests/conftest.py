@@ -89,6 +89,8 @@ def _manage_clusters(request, tmp_path_factory, postgresql_peers, default_worker
             for peer in () if deployed or isinstance(alliance, Path) else alliance.peers.values():
                 peer.setdefault("http_workers", default_worker_count)
                 peer.setdefault("trial_workers", default_worker_count)
+                if default_worker_count:
+                    peer.setdefault("attempt_placement", "workers")
             environment = cleanup.enter_context(pytest.MonkeyPatch.context())
             environment.setenv("DEJIMA_DEBUG", "1" if debug else "")
             cleanup.callback(_print_logs, directory)
