@@ -5,25 +5,30 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Claims that avoid absent members](absent-members.md)
 - [Quiescence and agreement from one checksum](agreement-without-digests.md)
 - [Amendments and origins](amendments.md)
+- [Workers that evaluate attempts](attempt-workers.md)
 - [A booking without a deferral](booking-deferral.md)
 - [The highest rates on one machine, and restarts with many keys](chain-rates.md)
 - [One feed event per transaction](change-feed-cursors.md)
 - [A gate under eight minutes](ci-time.md)
 - [Locks of claims and of large transactions](claim-and-range-locks.md)
 - [Verifying ordered claims, and loading one zone](claim-order-check.md)
+- [Claims in all workers, and validation by key](claim-stripes.md)
 - [Memory, descriptors and credentials of connections](client-resources.md)
 - [One attempt for writes that arrive together](coalescing.md)
 - [One Paxos instance per attempt, not one log per coordinator](commit-per-attempt.md)
 - [Recovery mechanisms that caused the overload they reacted to](congestion.md)
 - [The rate of a join](copy-rate.md)
+- [One boundary around the databases](database-boundary.md)
 - [Database work as jobs](database-jobs.md)
 - [Datalog putbacks run as index nested loops over single-table lookups](datalog-evaluation.md)
 - [Digests that the database computes](digests-in-the-database.md)
+- [How soon a dispatcher's writes resume](dispatcher-restart.md)
 - [Earlier figures](earlier-figures.md)
 - [CPU time of trials and applies on SQLite](engine-cpu.md)
 - [The rows of an evicted member](evicted-rows.md)
 - [Evaluating expressions](expressions.md)
 - [Refusing the writes of a hot row within a second](failure-latency.md)
+- [A hundred consumers of the change feed](feed-fan-out.md)
 - [Migrations of frameworks under load](framework-migrations.md)
 - [`gimlet` on 76 machines: HTTP workers, full size and 30 minutes](full-size.md)
 - [What a hint says](hints.md)
@@ -37,6 +42,7 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Round trips on one machine](link-delay.md)
 - [Which syncs a commit pays for, and who waits for them](log-syncs.md)
 - [Measurements on one machine](measurements.md)
+- [The pause of a migration](migration-pause.md)
 - [Model checking the protocol as built](model-checking.md)
 - [The process layout of a busy peer](multi-core-layouts.md)
 - [Native sessions on PostgreSQL](native-sessions.md)
@@ -62,7 +68,9 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Protocol levels](protocol-levels.md)
 - [Proving putbacks](proving-putbacks.md)
 - [Publishing alliance.toml](publishing.md)
+- [The wait for the timestamp order](pushed-floors.md)
 - [Batches at the owner of a contended range](range-batches.md)
+- [Range locks](range-locks.md)
 - [A switch is an ordinary attempt](reconfiguration.md)
 - [Hot rows after an outage](recovery-after-an-outage.md)
 - [Rows that reference each other](reference-cycles.md)
@@ -90,8 +98,10 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Comparing timestamps and decimals on SQLite](sqlite-value-comparisons.md)
 - [Standbys](standbys.md)
 - [One round trip per trial](step-plans.md)
+- [Suspension and catch-up](suspension.md)
 - [Where the time goes at b4dd146](time-table-b4dd146.md)
 - [Where the time goes with batched claims and compiled plans](time-table-batches.md)
+- [Where the time goes with workers that evaluate attempts](time-table-workers.md)
 - [Timelines](timelines.md)
 - [Trials in worker processes](trial-worker.md)
 - [Unmanaged tables and prepared transactions](unmanaged-tables.md)
@@ -99,4 +109,7 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Views whose cost grew with the table](view-maintenance.md)
 - [Who vouches for a starting peer](vouching.md)
 - [When a witness is ready](witness-readiness.md)
+- [One pool of workers, and their connections to other nodes](worker-pool.md)
+- [Checking workers before and after they were built](worker-verification.md)
+- [Who was slow](write-timelines.md)
 - [Writers of a shared table](writers.md)

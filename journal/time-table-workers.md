@@ -13,7 +13,7 @@ processes on one more machine. Runs 1 and 2 are of 196cfc58, and the others of c
 The column "Attempts" is `attempt_placement`. All other settings were the defaults. b4dd146 did not run on these machines.
 
 Stolen time came and went. No machine lost over 10% in a test of 4 s between two runs, but during each run some lost a third to a half. The skeleton's p99 at
-3,000/s varied between 100 and 809 ms within a quarter of an hour. It ran within a minute of each load, or three minutes for run 1, so **a single ratio says little**.
+3,000/s varied between 100 and 809 ms within a quarter of an hour. It ran within a minute of loads 3 to 5, and within four of the first two, so **a single ratio says little**.
 
 ## Against the limit
 
@@ -75,7 +75,7 @@ So attempts in workers take 0.12 cores off a dispatcher's main thread, for 0.55 
    locks, history, log and applies. 6,000/s is out of reach while that holds.
 3. **The clients' pools.** The generator has SQL connections for a mean transaction of 200 ms. Once a member is slower, its reads and local writes queue for them too.
    Nearly all standard failures of runs 2 and 3 were on the SQL port.
-4. **In the hot zone,** `dispatcher_1`'s main thread was 89% busy, a batch's trial took 50 ms, and 221 bookings/s got their outcome. It was not run with `auto`.
+4. **In the hot zone,** `dispatcher_1`'s main thread was 89% busy, a batch's trial took 50 ms, and 223 bookings/s got their outcome. It was not run with `auto`.
 
 PostgreSQL used 0.6 to 0.8 cores at the three nearly idle dispatchers of run 6. The cause was not examined.
 
