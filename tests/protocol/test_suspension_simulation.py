@@ -74,4 +74,8 @@ def test_random_seeds_detect_the_removal_of_a_rule(rule, monkeypatch):
     with pytest.raises(ViolationError, match=SAFETY):
         for seed in range(MAX_SEED_COUNT):
             print("seed", seed)
-            run_seed(seed)
+            try:
+                run_seed(seed)
+            except ViolationError as error:
+                if not str(error).startswith("progress:"):  # A stall does not count as a detection.
+                    raise
