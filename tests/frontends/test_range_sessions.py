@@ -8,6 +8,7 @@ from decimal import Decimal
 import asyncpg
 import psycopg
 import pytest
+from psycopg.types.numeric import Float4
 
 from tests.support.alliances import create_item_alliance
 
@@ -109,3 +110,35 @@ def test_setting_the_current_time_zone_keeps_computed_limits(connect):
     reader.execute(f"SET TIME ZONE '{reader.info.parameter_status('TimeZone')}'")
     reader.execute("SELECT id FROM trip WHERE started_at < now()")
     assert [is_blocked(writer, sql) for sql in (INSIDE, OUTSIDE)] == [True, False]
+
+
+def test_cast_of_a_real_parameter_to_numeric_covers_the_rounded_limit(connect):
+    reader, writer = connect("b"), connect("b")
+    reader.execute("SELECT id FROM trip WHERE fare >= CAST(%b AS numeric)", [Float4(2.2)])
+    assert is_blocked(writer, "INSERT INTO trip VALUES (2, 'done', 2.2, NULL)")
+    assert not is_blocked(writer, "INSERT INTO trip VALUES (2, 'done', 2.1, NULL)")
+
+
+@pytest.mark.parametrize(
+    ("statements", "values"),
+    [
+        ("PREPARE p(real) AS {} fare >= $1; EXECUTE p(16777217)", "16777216, NULL"),
+        ("SET extra_float_digits = -14; {} fare >= CAST(1.6 AS float8) + 0", "1.7, NULL"),
+        (
+            "PREPARE p AS {} started_at < timestamptz '2024-06-01 00:00Z' + interval '-1 2:00:00';"
+            "SET IntervalStyle = sql_standard; EXECUTE p",
+            "1, '2024-05-31 01:00Z'",
+        ),
+        (
+            "DECLARE c CURSOR FOR {} started_at < date '2024-06-01';"
+            "SET TIME ZONE 'America/New_York'; FETCH ALL c",
+            "1, '2024-06-01 03:00Z'",
+        ),
+    ],
+    ids=["declared_type", "float_digits", "interval_style", "cursor_zone"],
+)
+def test_range_covers_a_limit_that_the_session_reads_differently(connect, statements, values):
+    reader, writer = connect("b"), connect("b")
+    for sql in statements.format("SELECT id FROM trip WHERE").split(";"):
+        reader.execute(sql)
+    assert is_blocked(writer, f"INSERT INTO trip VALUES (2, 'done', {values})")

@@ -46,6 +46,8 @@ _TIME_PATTERN = re.compile(
     re.ASCII,
 )
 _NUMBER_PATTERN = re.compile(r"[+-]?(\d{1,100}\.?\d{0,100}|\.\d{1,100})(e[+-]?\d{1,2})?", re.ASCII | re.I)
+_AMBIGUOUS_INTERVAL_PATTERN = re.compile(r"[^\d-]*+-\s*+[\d.:-]++[a-z\s]++[\d.]", re.I)
+"""`IntervalStyle` decides whether a leading minus sign also applies to the later fields."""
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\0-\x1f]")
 _INTEGER_TYPES = ("smallint", "integer", "bigint")
 _TYPE = exp.DataType.Type
@@ -139,16 +141,19 @@ class _NumberOrdering(_TypeOrdering):
         text = value.text if isinstance(value, TypedValue) else value
         if type(text) not in (int, float, Decimal, str) or not _NUMBER_PATTERN.fullmatch(text := str(text)):
             return None
+        # A cast to numeric keeps 6 digits of a real, and 15 of a double.
+        error = 1e-5 if _is_real(value) else 1e-6 if self.name == "real" else 1e-12
         if self.name != "integer":
-            return widen_number(float(text), 1e-6 if self.name == "real" else 1e-12)
+            return widen_number(float(text), error)
         if text.lstrip("+-").isdecimal() and (number := int(text)).bit_length() < 53:
             return number, number
-        low, high = widen_number(float(text), 1e-15)
+        low, high = widen_number(float(text), error)
         return low - 0.5, high + 0.5  # A cast rounds it.
 
     def _query_bounds(self, operand: exp.Expr, get_value: GetValue, run_query: RunQuery) -> Bounds | None:
         formatter = _OperandFormatter(get_value, "numeric")
-        sql = f"SELECT CAST({formatter.format_node(operand)} AS text)"
+        # The text of a float would depend on extra_float_digits.
+        sql = f"SELECT CAST(CAST({formatter.format_node(operand)} AS numeric) AS text)"
         rows = run_query(sql, tuple(formatter.arguments))
         return merge_bounds(self.find_value_bounds(row[0]) for row in rows)
 
@@ -247,7 +252,8 @@ class _OperandFormatter:
             case exp.AtTimeZone() if (zone := node.args["zone"]).is_string:
                 return f"{self.format_node(node.this)} AT TIME ZONE {quote_text(zone.name)}"
             case exp.Interval(this=exp.Literal()) if INTERVAL_TEXT in node.meta:
-                return str(node.meta[INTERVAL_TEXT])
+                if _is_plain_input(text := str(node.meta[INTERVAL_TEXT]), "interval"):
+                    return text
             case exp.Anonymous() if node.name.lower() in (*_CLOCK_FUNCTIONS, *_TIME_FUNCTIONS):
                 self.reads_clock |= node.name.lower() in _CLOCK_FUNCTIONS
                 return f"{node.name.lower()}({', '.join(map(self._format_argument, node.expressions))})"
@@ -265,7 +271,7 @@ class _OperandFormatter:
         return quote_text(node.name) if is_unit else self.format_node(node)
 
     def _format_value(self, value: Any, text_type: str) -> str:
-        if isinstance(value, TypedValue):
+        if isinstance(value, TypedValue) and not _is_real(value):
             value, text_type = value.text, value.type_name
         elif type(value) is int:
             value, text_type = str(value), self._integer_type if abs(value) < 2**31 else "numeric"
@@ -283,7 +289,13 @@ def _is_plain_input(text: str, type_name: str) -> bool:
         return bool(_TIME_PATTERN.fullmatch(text))
     if type_name in _INTEGER_TYPES:
         return text.removeprefix("-").isdecimal()
-    return type_name == "interval" or bool(type_name and _NUMBER_PATTERN.fullmatch(text))
+    if type_name == "interval":
+        return not _AMBIGUOUS_INTERVAL_PATTERN.match(text)
+    return bool(type_name and _NUMBER_PATTERN.fullmatch(text))
+
+
+def _is_real(value: Any) -> bool:
+    return isinstance(value, TypedValue) and value.type_name == "float4"
 
 
 def _get_cast_name(node: exp.Expr) -> str | None:

@@ -13,7 +13,8 @@ from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.errors import SqlError, convert_refusal
 from dejima.frontends.postgresql_relay.channel import Channel
 from dejima.frontends.postgresql_relay.values import OPAQUE_VALUE, ValueDecoder
-from dejima.model.changes import WRITE, LockSet, merge_locks
+from dejima.model.changes import READ, WRITE, LockSet, merge_locks
+from dejima.model.spans import is_box, replace_boxes
 from dejima.model.transactions import Outcome, Refusal
 from dejima.protocol.sequencer.locks import select_missing
 from dejima.rules.locks.reads import RowSource
@@ -75,6 +76,7 @@ class TransactionLocks:
         self._planner = database.planner
         self._on_abort = on_abort
         self._has_one_time_zone = has_one_time_zone
+        self._has_queried_server = False
 
     def get_position(self) -> int:
         """Return the applied position. Call this before anything that may take a snapshot."""
@@ -267,7 +269,14 @@ class TransactionLocks:
                 return locks, position
             except _MissingLookupError as error:
                 position = self.get_position() if position is None else position
+                self._has_queried_server = True
                 results[error.args[0]] = await self._run_lookup(*error.args[0])
+
+    async def lock_moved_ranges(self) -> None:
+        """Call this before a cursor or a portal continues. It evaluates its limits in the current zone."""
+        if self._has_queried_server and not self._has_one_time_zone():
+            boxes = {key: READ for key, mode in self.held.items() if mode & READ and is_box(key)}
+            await self.acquire_locks(replace_boxes(boxes) or {}, self.snapshot_position)
 
     def release_locks(self) -> None:
         self.deferred, self._channel.backend.abort_if_blocked = {}, None

@@ -43,6 +43,7 @@ class Prepared(Struct, eq=False):
     is_described: bool = False
     has_view_text: bool = False
     """The server's statement includes the definitions of shared tables."""
+    declares_real: bool = False
 
 
 class Execution(Struct, gc=False):
@@ -88,7 +89,8 @@ class PreparedStatements:
 
     def resolve_execute(self, statement: SessionStatement, database: SessionDatabase) -> SessionStatement:
         """Return what the EXECUTE in `statement` does."""
-        inner = self._find_statement(self._encode_name(statement), database).statement
+        prepared = self._find_statement(self._encode_name(statement), database)
+        inner = prepared.statement
         if (
             inner.kind is not Kind.DATA
             or inner.prepared_name is not None
@@ -101,7 +103,7 @@ class PreparedStatements:
         return replace(
             inner,
             keyword=statement.keyword,
-            execute_arguments=statement.execute_arguments,
+            execute_arguments=[] if prepared.declares_real else statement.execute_arguments,
             assignments=statement.assignments,
             is_unmanaged=False,
             may_write=inner.may_write or statement.may_write,
@@ -164,7 +166,11 @@ class PreparedStatements:
         if statement.keyword == "prepare":
             inner = database.classify_statement(statement.query)
             self._statements[self._encode_name(statement)] = Prepared(
-                statement.query, inner, database, database.classifier_version
+                statement.query,
+                inner,
+                database,
+                database.classifier_version,
+                declares_real=statement.declares_real,
             )
         elif statement.prepared_name:
             self._statements.pop(self._encode_name(statement), None)

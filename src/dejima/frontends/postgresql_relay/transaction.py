@@ -405,6 +405,8 @@ class Transaction:
         self.effects.has_audited_cursor |= query.audit_scope is not None
         parameters = _bind_parameters(query, execution)
         starts_query = command.is_simple or command.arguments is not None
+        if is_fetch or not starts_query:
+            await self.locks.lock_moved_ranges()
         if starts_query and statement.waits_for_locks:
             await self.locks.lock_query(
                 query,
