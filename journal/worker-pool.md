@@ -62,6 +62,12 @@ The second comparison (6ab0dc8d) ran at 1,300 writes/s on a machine with so much
 
 So the gains of following the load, of the added port worker, of `analyze_shares` and of the limit on a cold worker's jobs have **not** been measured by themselves on a quiet machine.
 
+### At full size
+
+On 76 machines at 3,000 writes/s (c11179bb), the standard p50/p99 was 137/495 with `"auto"` and 147/1,320 with `"main"`, where the skeleton had 79/257 and 73/194. The dispatchers' main threads
+were 67 to 77% and 69 to 89% busy. That is one run of each. In another run with `"auto"`, an app had 37% of its time stolen, and 14% of the hot writes were refused.
+Together with the gain at saturation, this made `"auto"` the default.
+
 ### Faults
 
 All with attempts in one to three workers at five of eight `production` peers.

@@ -208,7 +208,7 @@ class PeerConfig(Struct, frozen=True):
     """A write that takes this long is logged with its timeline."""
     trial_workers: Annotated[int, Meta(ge=0, le=MAX_TRIAL_WORKERS)] | None = None
     """The number of child processes that run trials. None leaves it to `PeerLaunch.trial_workers`."""
-    attempt_placement: Literal["main", "workers", "auto"] = "main"
+    attempt_placement: Literal["main", "workers", "auto"] = "auto"
     """Which processes evaluate the attempts of other members. "auto" follows the load."""
     http_address: str = "127.0.0.1:7480"
     """The client ports and their certificate apply to `peer run`. `cluster up` chooses its own."""
