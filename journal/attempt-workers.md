@@ -92,6 +92,20 @@ It now compares only those that have a changed key, and takes 4%. The rest is fl
 | Creating a `RemoteAttempt`, also for each write that only waits in a range's queue | 5% |
 | The log's syncs; its archive, in another thread | 4%; 4% |
 
+One run after that change was no faster, because the workers were saturated too. Its gain in overload is not measured.
+
+With `SKIP LOCKED`, in two alternating pairs at efc6a704 on a shared machine, which all verified:
+
+| Bookings/s | Workers run trials | Workers run attempts |
+|---|---|---|
+| 1,172 | Not run, 38/68 | |
+| 1,465 | 67/197, 56/135 | 32/49, 37/61 |
+| 1,831 | 273/1,021, 97/181 | 41/97, 44/91 |
+| 2,289 | | 67/364, 55/118 |
+| 2,861 | | 3,852/6,326, 2,385/5,764 |
+
+At a p99 of 100 ms that is 1,831/s against 1,172/s, or 1.6x. All three workers are saturated at the last step.
+
 ### Conflicts
 
 In virtual time, with channels of up to 0.5 ms and three workers at each peer:
@@ -105,11 +119,12 @@ The second is the worst case found. A moved attempt leaves the sequencer's wait 
 
 ## What is left
 
-1. **The applier.** It would take 7% from the sequencer, and with the operations left encoded, part of the 8% for decoding.
-2. **A lighter record for a queued write**, and one validation per worker: a worker could check its own commits, so that the history would not index the keys that only it uses.
-3. **Slots by load.** They are dealt in turn, so the worker of the busiest zone saturates first.
-4. **A peer that tracks trials has no attempts in workers.** That lasts for a whole join, and from an eviction until its rows are released.
-5. **Clients' writes,** below.
+1. **More than three workers.** `MAX_TRIAL_WORKERS` is the limit that both kinds of claims now reach.
+2. **The applier.** It would take 7% from the sequencer, and with the operations left encoded, part of the 8% for decoding.
+3. **A lighter record for a queued write**, and one validation per worker: a worker could check its own commits, so that the history would not index the keys that only it uses.
+4. **Slots by load.** They are dealt in turn, so the worker of the busiest zone saturates first.
+5. **A peer that tracks trials has no attempts in workers.** That lasts for a whole join, and from an eviction until its rows are released.
+6. **Clients' writes,** below.
 
 ## Clients
 
