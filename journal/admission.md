@@ -42,6 +42,7 @@ Each process sends its own, and the lowest holds.
 | A session is checked at each of its first three writes | Bookings first lock a private row, as local writes do, so none was refused before its `COMMIT`. Not measured by itself. |
 | Sessions get 30% of a limit | A pool's next transaction arrives just as its last one ends. At 10x, an app admitted 200 sessions and 32 HTTP writes. With 50% it was 162 and 62. 30% was not measured by itself. |
 | Half the backlog for 3 s is an overload too | With all nodes on the same cores, fixed SQL pools can bound the backlog below the threshold. Only a model tests this rule. |
+| A contention queue refuses late writes only beyond two batches, not one | In the simulator, a stall of 580 ms at 700 writes/s on one row refused 41 before, and none after. |
 | A process with under 500 trials waits 1 s longer | Its first writes compile. Only a model tests this rule, and it leaves the known issue of a slow, cold member. |
 
 ## Result

@@ -175,3 +175,14 @@ def test_bursts_on_a_hot_row_are_admitted_soon_after_one_has_timed_out():
 
     assert count_failures(scenario, paused_writes).keys() >= {"timeout"}
     assert count_failures(scenario, run_burst()) == {}
+
+
+def test_backlog_of_a_stall_on_a_hot_row_commits():
+    scenario = create_chain("ab bc", 0.0025)
+    writes = run_load(scenario, "ac", HOT_UPDATE, 200, 0.5) + run_load(scenario, "a", HOT_UPDATE, 700, 0.2)
+    scenario.nodes["b"].pause()
+    writes += run_load(scenario, "a", HOT_UPDATE, 700, 0.58)
+    scenario.nodes["b"].resume()
+    writes += run_load(scenario, "a", HOT_UPDATE, 700, 0.3)
+
+    assert count_failures(scenario, writes) == {}

@@ -32,6 +32,8 @@ from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction, sort_steps
 
 MAX_BATCH_SIZE = 256
+_MAX_BACKLOG_BATCH_COUNT = 2
+"""A shorter queue is late because of a stall, and the next batches empty it."""
 _PROBE_TICKS = 3
 _REQUEST_RETRY_TICKS = 15
 _PROBE_FIRST_RATIO = 0.2
@@ -102,7 +104,10 @@ class TurnQueue(BatchPolicy):
             transaction = self._waiting.popleft()
             if transaction.outcome is None and transaction.is_probe is None:
                 transaction.is_probe = expected_refusal_count > 1 or self._refusal_ratio > _PROBE_FIRST_RATIO
-                if len(self._waiting) > self._size_limit.compute_capacity() and not self._is_failing:
+                if (
+                    len(self._waiting) > _MAX_BACKLOG_BATCH_COUNT * self._size_limit.compute_capacity()
+                    and not self._is_failing
+                ):
                     self._transactions.refuse_if_late(transaction)
             if transaction.outcome is None:
                 if transactions and transactions[-1].is_probe:
