@@ -3,6 +3,7 @@
 One file per design decision: the problem, each option with its numbers, and the wrong guesses. [bugs/](bugs) has one file per bug.
 
 - [Claims that avoid absent members](absent-members.md)
+- [Admission in overload](admission.md)
 - [Quiescence and agreement from one checksum](agreement-without-digests.md)
 - [Amendments and origins](amendments.md)
 - [Workers that evaluate attempts](attempt-workers.md)
