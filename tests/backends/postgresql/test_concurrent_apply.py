@@ -6,6 +6,9 @@ from contextlib import closing
 import psycopg
 import pytest
 
+from dejima.backends.postgresql.connection import Connection, build_call
+from dejima.backends.postgresql.errors import ServerError, translate_error
+from dejima.backends.postgresql.lock_timeouts import execute_with_lock_timeout, is_lock_timeout
 from dejima.engine import refusals
 from dejima.engine.interface import Commit, Step
 from dejima.errors import DatabaseUnavailableError
@@ -88,6 +91,16 @@ def test_trial_that_is_canceled_while_it_prepares_a_statement_is_only_busy(membe
     )
 
     assert lookup.exception().code == "database_busy"
+
+
+def test_background_query_that_is_canceled_early_counts_as_a_lock_timeout(postgresql_url):
+    """The server reports some lock timeouts so. A write that needs the query must not become `invalid`."""
+    call = build_call("SELECT pg_cancel_backend(pg_backend_pid()), pg_sleep(60)")
+    with closing(Connection(postgresql_url)) as connection, pytest.raises(ServerError) as raised:
+        execute_with_lock_timeout(connection, call)
+
+    assert is_lock_timeout(raised.value)
+    assert translate_error(raised.value, is_client_sql=False).code == "database_busy"
 
 
 def test_batch_whose_base_waits_for_a_lock_is_only_busy(member, connection):

@@ -90,7 +90,7 @@ def translate_error(error: StorageError, *, is_client_sql: bool) -> StepError:
             "database_busy", "the connection to the database was lost", str(error), Status.UNAVAILABLE
         )
     sqlstate, detail = error.sqlstate, str(error)
-    if sqlstate in _LOCK_ERRORS:
+    if sqlstate in _LOCK_ERRORS or (error.is_early_cancellation and not is_client_sql):
         return build_busy_error(detail)
     if sqlstate == READ_ONLY_TRANSACTION:
         return StepError("storage_failure", "the database server is read-only", detail, Status.UNAVAILABLE)

@@ -22,4 +22,6 @@ def execute_with_lock_timeout(connection: Connection, *calls: Call) -> tuple[lis
 
 
 def is_lock_timeout(error: StorageError) -> bool:
-    return isinstance(error, ServerError) and error.sqlstate == LOCK_NOT_AVAILABLE
+    return isinstance(error, ServerError) and (
+        error.sqlstate == LOCK_NOT_AVAILABLE or error.is_early_cancellation
+    )
