@@ -139,3 +139,24 @@ def test_net_changes_satisfy_foreign_keys_and_unique_constraints(start_alliance)
     wait_until_active(cluster)
     assert cluster.query_rows("e", "SELECT * FROM zone ORDER BY id") == [(1, 2), (2, 1), (4, 4)]
     cluster.assert_copies_equal()
+
+
+def test_source_that_has_stopped_its_group_supplies_the_catch_up_after_its_repair(start_alliance):
+    """The switch that starts the group again waits for the resumption."""
+    alliance = create_item_alliance("def")
+    alliance.document["groups"]["def"]["tables"]["item"]["suspendable"] = ["e", "f"]
+    alliance.document["suspension"] = {"controller": "d", "timeout_seconds": 60}
+    cluster = start_alliance(alliance)
+    suspend_member(cluster)
+    cluster.commit_when_available("d", "UPDATE item SET value = 1")
+    cluster.corrupt_database("d", "UPDATE item SET value = 5 WHERE id = 7")
+    wait_until(lambda: any(entry["event"] == "copies_differ" for entry in cluster.read_log("d")))
+
+    assert run_command("member", "resume", cluster.directory, "e", "--timeout", "1").returncode == 3
+    cluster.corrupt_database("d", "UPDATE item SET value = 1 WHERE id = 7")
+    result = run_command("reconfigure", cluster.directory, "--timeout", "60")
+    assert result.returncode == 0, result.stdout + result.stderr
+
+    assert cluster.query_rows("e", TOTAL) == [(10,)]
+    cluster.commit_when_available("e", "UPDATE item SET value = 2")
+    cluster.assert_copies_equal()

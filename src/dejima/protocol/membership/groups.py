@@ -79,6 +79,8 @@ class Groups:
         self.unstarted: set[str] = set()
         self.unverified: set[str] = set()
         """Started groups that take no writes until their copies are compared."""
+        self.repaired: set[str] = set()
+        """Stopped groups whose copies a later comparison has found equal, except at suspended members."""
         self.expected: dict[str, GroupRecord] = {}
         """Configurations that other members may already use, because this one has agreed to them."""
         self.deferred_deltas: deque[tuple[str, Delta]] = deque(maxlen=_MAX_DEFERRED_DELTA_COUNT)
@@ -102,6 +104,7 @@ class Groups:
         self.records[name] = record
         self.version += 1
         self.unstarted.discard(name)
+        self.repaired.discard(name)
         self.lock_keys.pop(name, None)
         if record.stage is Stage.LEFT:
             self.states.pop(name, None)

@@ -263,12 +263,22 @@ class Reconfiguration:
         self._groups.unverified.discard(name)
         self._groups.set_record(self.records[name])
         stage, proposal = self.records[name].stage, self.proposals.get(name)
+        if is_repaired := stage is Stage.STOPPED and are_copies_equal:
+            self._groups.repaired.add(name)
         if stage is Stage.STARTED and not are_copies_equal:
             self._groups.set_stage(name, Stage.STOPPED)
-        elif not (stage is Stage.STOPPED and are_copies_equal and proposal and proposal.is_refused()):
+        elif not (is_repaired and proposal and (proposal.is_refused() or proposal.obstacle)):
             return
         self._negotiator.restart_proposal(name)
         self.is_active = True
+
+    def get_stopped_sources(self) -> set[str]:
+        """Return the groups whose catch-ups this peer supplies only after another `record_comparison`."""
+        return {
+            name
+            for name in self._groups.unstarted - self._groups.repaired
+            if self.records[name].stage is Stage.STOPPED and self._groups.states[name].stores_missed_keys
+        }
 
     def get_settled_files(self) -> Files | None:
         """Return the installed files, or None if the peer could not install others right away."""

@@ -59,6 +59,9 @@ class CopyMonitor:
             self._restart_deadline = time.monotonic() + min(RESTART_DELAY_SECONDS, self._interval_seconds)
         self._version, self._stamp = self._version_file.read_text(), stamp
         self._unverified_groups: set[str] = set()
+        self._differing_groups: set[str] = set()
+        """By their last comparison, unless the peer has loaded its files since that began."""
+        peer.reconfiguration.listeners.append(self._forget_differences)
         if stamp.has_changed(version):
             self._unverified_groups.update(peer.reconfiguration.records)
             peer.reconfiguration.require_comparisons()
@@ -76,12 +79,13 @@ class CopyMonitor:
             start_time = time.monotonic()
             if self._service.is_ready():
                 await self._compare_due_groups()
+                await self._compare_stopped_sources()
             free_seconds += DATABASE_CHECK_SECONDS / PAUSE_FACTOR - (time.monotonic() - start_time)
             await self._pause_comparisons(min(-PAUSE_FACTOR * min(free_seconds, 0), MAX_PAUSE_SECONDS))
             free_seconds = min(max(free_seconds, 0), _FREE_SECONDS)
 
     async def _pause_comparisons(self, pause_seconds: float) -> None:
-        """For `pause_seconds`, compare only the groups that refuse writes until they are compared."""
+        """For `pause_seconds`, compare only the groups whose writes or catch-ups wait for that."""
         deadline = time.monotonic() + pause_seconds
         while (remaining_seconds := deadline - time.monotonic()) > 0:
             await asyncio.sleep(min(remaining_seconds, DATABASE_CHECK_SECONDS))
@@ -92,6 +96,13 @@ class CopyMonitor:
                     if name in self._unverified_groups and record.stage is Stage.STARTED
                 ]
                 await asyncio.gather(*comparisons)
+            if self._service.is_ready():
+                await self._compare_stopped_sources()
+
+    async def _compare_stopped_sources(self) -> None:
+        """A catch-up waits for the repair of its source, which `dejima reconfigure` announces."""
+        for name in self._reconfiguration.get_stopped_sources() - self._differing_groups:
+            await self._compare_group(name, self._reconfiguration.records[name].definition)
 
     async def _compare_due_groups(self) -> None:
         adapter = self._database.adapter
@@ -112,6 +123,10 @@ class CopyMonitor:
         if all(await asyncio.gather(*comparisons)):
             self._store_version(version, time.time())
 
+    def _forget_differences(self) -> None:
+        """A running comparison may predate the repair, so it keeps the previous set."""
+        self._differing_groups = set()
+
     def _record_adapter(self, adapter: Database, version: str) -> None:
         """Keep `adapter` until the next poll, unless it shows a sign of an outside change."""
         self._verified_adapter = adapter if version == self._version and not adapter.get_problem() else None
@@ -127,12 +142,14 @@ class CopyMonitor:
         """Stop or resume the group `name` as its copies require. Return False if they are still unknown."""
         if self._reconfiguration.suspensions.epochs.state.is_suspended(self._name):
             return False
-        is_background = name not in self._unverified_groups
+        is_background, differing_groups = name not in self._unverified_groups, self._differing_groups
         reports = await self._service.verify_groups({name: group}, is_background=is_background)
         tables = [report.table for report in reports if report.differences]
         if not tables and any(report.error for report in reports):
             return False
+        differing_groups.discard(name)
         if tables:
+            differing_groups.add(name)
             logger.error("copies_differ", extra={"cause": f"{name} takes no writes: {', '.join(tables)}"})
         self._unverified_groups.discard(name)
         self._reconfiguration.record_comparison(name, are_copies_equal=not tables)

@@ -29,10 +29,11 @@ class CatchUpSource(CopySource):
         return queue
 
     def _may_send_rows(self, sender: str, request: CopyRequest) -> bool:
+        """A stopped group starts again only after the resumption, so its repair must suffice here."""
         state = self._groups.states.get(request.group)
         return (
             state is not None
-            and state.is_started
+            and (state.is_started or request.group in self._groups.repaired)
             and state.stores_missed_keys
             and sender in state.suspended_members
             and request.fingerprint == compute_fingerprint(self._groups.records[request.group].definition)
