@@ -9,6 +9,7 @@ from dejima.config.model import Group, RejectRule, Settings, Share
 from dejima.errors import ConfigurationError
 from dejima.model.transactions import Status
 from dejima.protocol.consensus.witness_messages import Accept
+from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 from dejima.protocol.membership.suspension import state, writes
 from dejima.protocol.messages import (
     CatchUpRequest,
@@ -266,6 +267,22 @@ def test_rejected_catch_up_names_its_row_until_a_remedy(remedy):
             scenario.nodes[name].install_files(create_files(name, groups))
     scenario.heal_and_check()
     assert scenario.get_value("f", "tariff") == (0 if remedy == "leave" else 6)
+
+
+def test_catch_up_is_checked_only_with_all_missed_rows():
+    """A row of the first chunk has a foreign key to the only row of the second."""
+    schema = """DROP TABLE tariff;
+    CREATE TABLE tariff (id INTEGER PRIMARY KEY, value INTEGER REFERENCES tariff (id), remark TEXT);
+    INSERT INTO tariff VALUES (0, 0, 'private'), (1, 0, 'private');"""
+    scenario, last_id = SuspensionScenario(f={"schema": schema}), 2 + CHUNK_ROW_COUNT
+    reconnect = scenario.suspend_members("f")
+    insert_tariffs(scenario, 2, last_id)
+    insert_tariffs(scenario, last_id, last_id + 1)
+    assert scenario.run_sql("a", f"UPDATE tariff SET value = {last_id} WHERE id = 2") == "committed"
+    reconnect()
+    scenario.wait_for_suspended_members()
+    assert scenario.get_counter("rejected_catch_ups") == 0
+    scenario.heal_and_check()
 
 
 def test_row_that_is_forbidden_just_before_the_switch_aborts_it():

@@ -43,6 +43,8 @@ class CopySession:
     history_scan: Scan[KeyHistory] | None = None
     ranges: dict[str, KeyRanges] = field(default_factory=dict)
     """Where the copies may differ, whatever their digests."""
+    last_keys: set[TableKey] | None = None
+    """Of a catch-up, the keys to send before it counts as drained, once they are few."""
 
 
 class CopySource:
@@ -125,7 +127,9 @@ class CopySource:
             return None
         return KeyQueue(copy)
 
-    def _is_drained(self, queue: KeyQueue, switch: AttemptId | None) -> bool:
+    def _is_drained(
+        self, session: CopySession, queue: KeyQueue, chunk: CopyChunk, switch: AttemptId | None
+    ) -> bool:
         return queue.is_drained()
 
     def _read_chunk(
@@ -154,7 +158,7 @@ class CopySource:
             self._jobs.run_procedure(self._read_rows(session, queue, keys))
             return None
         chunk.rows, session.rows = session.rows or [], None
-        if self._is_drained(queue, switch):
+        if self._is_drained(session, queue, chunk, switch):
             chunk.state = CopyState.DRAINED
         return chunk if chunk.rows or chunk.state is CopyState.DRAINED else None
 

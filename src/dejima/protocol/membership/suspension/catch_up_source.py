@@ -7,7 +7,7 @@ from dejima.protocol.membership.groups import compute_fingerprint
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, KeyQueue
 from dejima.protocol.membership.suspension.state import SuspensionState
 from dejima.protocol.membership.tracking import FollowedCopy
-from dejima.protocol.messages import CopyRequest
+from dejima.protocol.messages import CopyChunk, CopyRequest
 
 
 class CatchUpSource(CopySource):
@@ -39,6 +39,19 @@ class CatchUpSource(CopySource):
             and request.fingerprint == compute_fingerprint(self._groups.records[request.group].definition)
         )
 
-    def _is_drained(self, queue: KeyQueue, switch: AttemptId | None) -> bool:
-        """Until a switch stops the writes, a hot row changes again during each read."""
-        return queue.is_drained(0 if switch else CHUNK_ROW_COUNT)
+    def _is_drained(
+        self, session: CopySession, queue: KeyQueue, chunk: CopyChunk, switch: AttemptId | None
+    ) -> bool:
+        """Until a switch stops the writes, a hot row changes again during each read.
+
+        Only such keys may remain, because the member checks its constraints on the rows that it has by then.
+        """
+        if switch is not None or not queue.is_drained(CHUNK_ROW_COUNT):
+            session.last_keys = None
+            return queue.is_drained()
+        if session.last_keys is None:
+            last_keys = set(queue.keys)
+        else:
+            last_keys = session.last_keys.difference(row[:2] for row in chunk.rows)
+        session.last_keys = last_keys or None
+        return not last_keys
