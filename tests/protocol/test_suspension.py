@@ -285,6 +285,17 @@ def test_catch_up_is_checked_only_with_all_missed_rows():
     scenario.heal_and_check()
 
 
+def test_rows_are_copied_in_the_order_of_their_commits_and_then_of_their_keys(scenario):
+    """In a random order, a chain of n foreign keys takes about n / 2 passes of the putbacks."""
+    scenario.suspend_members("f")
+    insert_tariffs(scenario, 50, 100)
+    insert_tariffs(scenario, 2, 50)
+    scenario.packets.clear()
+    scenario.heal_and_check()
+    keys = [key for chunk in scenario.list_messages(CopyChunk) for _, (key,), _ in chunk.rows]
+    assert keys == [*range(50, 100), *range(2, 50)]
+
+
 def test_row_that_is_forbidden_just_before_the_switch_aborts_it():
     scenario = SuspensionScenario(f={"shares": [REJECTING_SHARE]})
     reconnect = scenario.suspend_members("f")

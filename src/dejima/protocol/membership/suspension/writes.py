@@ -43,7 +43,10 @@ def find_suspension_refusal(
 def collect_missed_keys(
     groups: Groups, changes: Iterable[tuple[str, int, RowChange]]
 ) -> MissedKeysByGroup | None:
-    """Return the keys that this peer must store, of the (group, step index, change) that were propagated."""
+    """Return the keys that this peer must store, of the (group, step index, change) that were propagated.
+
+    `changes` have no order, and foreign keys within a table usually follow that of its keys.
+    """
     keys_by_group: dict[str, dict[TableKey, None]] = {}
     for group, _, change in changes:
         if (state := groups.states.get(group)) and state.stores_missed_keys:
@@ -53,7 +56,7 @@ def collect_missed_keys(
                     break
                 keys[version.table, version.key] = None
     return {
-        group: list(keys) if len(keys) <= MAX_MISSED_KEY_COUNT else None
+        group: sorted(keys) if len(keys) <= MAX_MISSED_KEY_COUNT else None
         for group, keys in keys_by_group.items()
     } or None
 
