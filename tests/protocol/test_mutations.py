@@ -192,6 +192,10 @@ SCRIPTED_CASES = {
         return_constant(AttemptTable, "get_min_proposal", 0),
         test_stragglers.test_hazard_62_successor_commits_after_its_decided_but_unreleased_predecessor,
     ),
+    "later_revision_keeps_the_first_proposal": (
+        return_constant(AttemptTable, "get_min_proposal", 0),
+        test_ordering.test_later_revision_does_not_commit_below_the_first_proposal_after_a_lead,
+    ),
     "peers_adopt_the_fastest_clock": (
         return_constant(TimestampOrder, "observe_clock"),
         test_stragglers.test_hazard_63_fast_clock_of_a_participant_delays_no_write,

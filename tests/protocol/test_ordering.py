@@ -100,15 +100,15 @@ def test_later_revision_does_not_commit_below_the_first_proposal_after_a_lead():
     scenario.submit_transaction("a", UpdateItem(0), UpdateItem(10))
     scenario.run_for(0.03)
     links = scenario.nodes["c"].node._links
-    links.slow_nodes, links.slow_links = {"a": 0.2}, {"a": 0.2}
+    links.slow_nodes = {"a": 0.2}  # A slow link would stay in the header, and give each revision a lead.
     scenario.release_messages(short_path)
     scenario.wait_for_message(Vote, sender="c", vote_type=VoteType.YES)
-    links.slow_nodes, links.slow_links = {}, {}
+    links.slow_nodes = {}
     scenario.release_messages(long_path)
     scenario.wait_for_message(Decision, receiver="c")
 
     first_vote, *_, last_vote = scenario.list_messages(Vote, sender="c")
     assert last_vote.revision != first_vote.revision
-    assert last_vote.proposal >= first_vote.proposal > last_vote.clock
+    assert last_vote.proposal == first_vote.proposal > last_vote.clock
     assert scenario.list_messages(Decision)[0].timestamp >= first_vote.proposal
     scenario.heal_and_check()
