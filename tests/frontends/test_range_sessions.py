@@ -4,10 +4,12 @@ import asyncio
 from contextlib import ExitStack, closing
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from uuid import UUID
 
 import asyncpg
 import psycopg
 import pytest
+from psycopg.pq import ExecStatus
 from psycopg.types.numeric import Float4
 
 from tests.support.alliances import create_item_alliance
@@ -15,6 +17,8 @@ from tests.support.alliances import create_item_alliance
 SCHEMA = """CREATE TABLE trip (id INTEGER PRIMARY KEY, status TEXT, fare NUMERIC, started_at TIMESTAMPTZ);
 CREATE INDEX trip_by_time ON trip (status, started_at); CREATE INDEX trip_by_fare ON trip (fare);
 INSERT INTO trip VALUES (1, 'done', 1.5, '2024-01-01T00:00:00+00:00');"""
+LABEL_SCHEMA = """CREATE TABLE label (id BIGINT PRIMARY KEY, code TEXT UNIQUE, created_at TIMESTAMPTZ);
+CREATE INDEX label_by_time ON label (created_at);"""
 LIMIT = datetime(2024, 6, 1, tzinfo=UTC)
 INSIDE = "INSERT INTO trip VALUES (2, 'done', 2.25, '2024-05-31T23:00:00+00:00')"
 OUTSIDE = "INSERT INTO trip VALUES (30, 'done', 2.75, '2999-01-01T00:00:00+00:00')"
@@ -26,6 +30,7 @@ def cluster(start_module_alliance):
     alliance.peers["b"]["database"] = "postgresql"
     for peer in "ab":
         alliance.schemas[peer] += SCHEMA
+    alliance.schemas["b"] += LABEL_SCHEMA
     return start_module_alliance(alliance)
 
 
@@ -142,3 +147,86 @@ def test_range_covers_a_limit_that_the_session_reads_differently(connect, statem
     for sql in statements.format("SELECT id FROM trip WHERE").split(";"):
         reader.execute(sql)
     assert is_blocked(writer, f"INSERT INTO trip VALUES (2, 'done', {values})")
+
+
+def is_label_blocked(connect, values):
+    return is_blocked(connect("b"), f"INSERT INTO label VALUES ({values})")
+
+
+@pytest.mark.parametrize(
+    ("types", "condition", "argument", "values"),
+    [
+        ("", "code = $1", "007", "1, '7', NULL"),
+        ("(text)", "code <= $1", "007", "1, '7', NULL"),
+        ("(int)", "code = CAST($1 AS text)", "007", "1, '7', NULL"),
+        ("(double precision)", "id = $1", "9007199254740993", "9007199254740992, '', NULL"),
+        ("(double precision)", "code = CAST($1 AS text)", "1000000000000000", "1, '1e+15', NULL"),
+        ("(name)", "code = $1", "7" * 64, f"1, '{'7' * 63}', NULL"),
+    ],
+)
+def test_lock_covers_a_converted_argument_of_execute(connect, types, condition, argument, values):
+    reader = connect("b")
+    reader.execute(f"PREPARE p{types} AS SELECT id FROM label WHERE {condition}")
+    reader.execute(f"EXECUTE p({argument})")
+    assert is_label_blocked(connect, values)
+
+
+@pytest.mark.parametrize(
+    ("type_name", "condition", "argument", "values"),
+    [
+        ("real", "id = $1", "16777217", "16777216, '', NULL"),
+        ("real", "id >= $1", "16777217", "16777216, '', NULL"),
+        ("date", "created_at >= $1", "2024-06-01 12:00Z", "1, '', '2024-06-01 11:00Z'"),
+        ("int4", "code = CAST($1 AS text)", "007", "1, '7', NULL"),
+        ("int4", "code <= CAST($1 AS text)", "+7", "1, '7', NULL"),
+        ("numeric", "code = CAST($1 AS text)", "1e1", "1, '10', NULL"),
+        ("uuid", "code = CAST($1 AS text)", "A" * 32, f"1, '{UUID('a' * 32)}', NULL"),
+    ],
+)
+@pytest.mark.parametrize("is_sql_prepare", [True, False], ids=["prepare", "parse"])
+def test_lock_covers_a_converted_argument_of_bind(
+    connect, is_sql_prepare, type_name, condition, argument, values
+):
+    reader, sql = connect("b"), f"SELECT id FROM label WHERE {condition}"
+    reader.execute(f"PREPARE p({type_name}) AS {sql}" if is_sql_prepare else "SELECT 1")
+    if not is_sql_prepare:
+        reader.pgconn.prepare(b"p", sql.encode(), [psycopg.postgres.types[type_name].oid])
+    assert reader.pgconn.exec_prepared(b"p", [argument.encode()]).status == ExecStatus.TUPLES_OK
+    assert is_label_blocked(connect, values)
+
+
+@pytest.mark.parametrize("uses_bind", [True, False], ids=["bind", "execute"])
+@pytest.mark.parametrize(("types", "column"), [("", "id"), ("(bigint)", "id"), ("(text)", "code")])
+def test_exact_argument_of_a_prepared_statement_locks_only_its_key(connect, uses_bind, types, column):
+    reader = connect("b")
+    reader.execute(f"PREPARE p{types} AS SELECT id FROM label WHERE {column} = $1")
+    if uses_bind:
+        assert reader.pgconn.exec_prepared(b"p", [b"7"]).status == ExecStatus.TUPLES_OK
+    else:
+        reader.execute("EXECUTE p(7)")
+    assert [is_label_blocked(connect, f"{key}, '{key}', NULL") for key in (7, 8)] == [True, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lock has the client's spelling")
+@pytest.mark.parametrize(
+    ("date_style", "condition", "type_oid", "argument", "code"),
+    [
+        ("ISO", "id <> $1 AND code = CAST($1 AS text)", 0, "007", "7"),
+        ("ISO", "code = ANY(CAST($1 AS text[]))", psycopg.postgres.types["int4"].array_oid, "{007}", "7"),
+        ("German", "code = CAST($1 AS text)", psycopg.postgres.types["date"].oid, "2024-06-01", "01.06.2024"),
+    ],
+    ids=["inferred_type", "array", "date_style"],
+)
+def test_lock_covers_a_parameter_that_is_cast_from_another_type_to_text(
+    connect, date_style, condition, type_oid, argument, code
+):
+    reader, sql = connect("b"), f"SELECT id FROM label WHERE {condition}"
+    reader.execute(f"SET DateStyle = {date_style}")
+    result = reader.pgconn.exec_params(sql.encode(), [argument.encode()], [type_oid])
+    assert result.status == ExecStatus.TUPLES_OK
+    assert is_label_blocked(connect, f"1, '{code}', NULL")
+
+
+def test_lock_covers_a_string_that_is_cast_twice(connect):
+    connect("b").execute("SELECT id FROM label WHERE code = CAST(CAST('007' AS int) AS text)")
+    assert is_label_blocked(connect, "1, '7', NULL")

@@ -167,6 +167,13 @@ def test_contended_write_sees_the_float_precision_of_its_session(connect):
     assert get_result(connection, sql) == [(len("0.333"),)]
 
 
+def test_contended_write_has_the_parameter_type_that_prepare_declared(connect):
+    connection, sql = connect(), "UPDATE item SET value = {} WHERE id = 1 RETURNING value"
+    connection.execute(f"PREPARE assign(real) AS {sql.format('$1')}")
+    make_contended(connect, connection, sql.format(1))
+    assert connection.pgconn.exec_prepared(b"assign", [b"16777217"]).get_value(0, 0) == b"16777216"
+
+
 def test_default_isolation_that_changes_unnoticed_cannot_commit_a_stale_read(cluster, connect):
     connection = connect()
     connection.execute(INCREMENT)

@@ -47,7 +47,7 @@ class HotRowWriter:
 
     async def try_write(self, execution: Execution) -> bool:
         """Commit `execution` and send its response, or return False if it must run in the backend."""
-        if execution.statement.keyword not in _TAGS:
+        if execution.statement.keyword not in _TAGS or execution.prepared.declared_types:
             return False
         key = await self._state.key.fetch_value()
         if not await self._needs_trial(execution, key):

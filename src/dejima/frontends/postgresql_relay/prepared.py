@@ -28,8 +28,14 @@ from dejima.frontends.postgresql_relay.commands import (
 )
 from dejima.frontends.postgresql_relay.values import OPAQUE_VALUE, ValueDecoder
 from dejima.sql import wire
+from dejima.sql.functions import split_names
 
 _CLOSE_STATEMENT = SessionStatement(Kind.UTILITY)
+_EXACT_TYPES = split_names(
+    "bigint bool boolean date decimal int int2 int4 int8 integer numeric smallint text timestamp timestamptz"
+    " uuid varchar"
+)
+"""A parameter of one of these types keeps the digits of an integer argument, or rejects it."""
 
 
 class Prepared(Struct, eq=False):
@@ -43,7 +49,8 @@ class Prepared(Struct, eq=False):
     is_described: bool = False
     has_view_text: bool = False
     """The server's statement includes the definitions of shared tables."""
-    declares_real: bool = False
+    declared_types: frozenset[str] = frozenset()
+    """The tokens of the parameter types, if SQL PREPARE has created it."""
 
 
 class Execution(Struct, gc=False):
@@ -103,7 +110,7 @@ class PreparedStatements:
         return replace(
             inner,
             keyword=statement.keyword,
-            execute_arguments=[] if prepared.declares_real else statement.execute_arguments,
+            execute_arguments=statement.execute_arguments if prepared.declared_types <= _EXACT_TYPES else [],
             assignments=statement.assignments,
             is_unmanaged=False,
             may_write=inner.may_write or statement.may_write,
@@ -170,7 +177,7 @@ class PreparedStatements:
                 inner,
                 database,
                 database.classifier_version,
-                declares_real=statement.declares_real,
+                declared_types=statement.declared_types,
             )
         elif statement.prepared_name:
             self._statements.pop(self._encode_name(statement), None)
@@ -183,12 +190,13 @@ class PreparedStatements:
     async def decode_arguments(
         self, command: Command, prepared: Prepared, database: SessionDatabase
     ) -> list[Any]:
-        """Return the values that `command` binds. This may ask the server for the types that it inferred."""
+        """Return the values that `command` binds. This may ask the server for their types."""
         if command.arguments is None:
             return []
         decoder = ValueDecoder(database.planner.enum_oids, self._backend.codec)
         values = decoder.decode_arguments(command.arguments, unpack_type_oids(prepared.parameter_types))
-        if prepared.is_described or command.sql is not None or OPAQUE_VALUE not in values or not prepared.sql:
+        needs_types = bool(prepared.declared_types) or OPAQUE_VALUE in values
+        if prepared.is_described or command.sql is not None or not needs_types or not prepared.sql:
             return values
         await self._channel.run_calls(wire.build_message(b"D", b"S%b\0" % (command.statement_name or b"")))
         prepared.parameter_types = self._backend.descriptions[0][wire.HEADER.size :]

@@ -704,7 +704,7 @@ def _is_repeated(statement: SessionStatement) -> bool:
 def _bind_parameters(query: PlannedQuery, execution: Execution) -> Parameters:
     values = execution.values
     if (tokens := execution.statement.execute_arguments) is not None:
-        values = [token if token.isdigit() else OPAQUE_VALUE for token in tokens]
+        values = [(token.lstrip("0") or "0") if token.isdigit() else OPAQUE_VALUE for token in tokens]
     parameters = Parameters(query.literals)
     parameters.update(enumerate(values))
     return parameters

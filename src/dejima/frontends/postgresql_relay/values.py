@@ -1,5 +1,6 @@
 """Decodes the parameters and result columns that can be part of a lock key or the limit of a range."""
 
+import re
 import struct
 from collections.abc import Callable, Sequence
 from datetime import date, datetime, timedelta
@@ -47,6 +48,22 @@ _LIMIT_FORMATTERS: dict[int, Callable[[bytes], str]] = {
 }
 """For the binary forms of the types that only the limit of a range can have."""
 _TYPED_TEXT_OIDS = _LIMIT_FORMATTERS.keys() - {types["float4"].oid, types["numeric"].oid}
+
+_INTEGER_PATTERN = re.compile(r"\s*[+-]?\d+\s*", re.ASCII)
+_UUID_PATTERN = re.compile(r"(\{)?(?:[0-9a-f]{4}-?){7}[0-9a-f]{4}(?(1)\})", re.ASCII | re.I)
+_CANONICAL_NUMERIC_PATTERN = re.compile(r"(?!-[0.]*$)-?(0|[1-9]\d*)(\.\d+)?", re.ASCII)
+_DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d", re.ASCII)
+_TEXT_NORMALIZERS: dict[int, Callable[[str], Any]] = {
+    **dict.fromkeys(
+        _INTEGER_OIDS, lambda text: str(int(text)) if _INTEGER_PATTERN.fullmatch(text) else OPAQUE_VALUE
+    ),
+    _UUID_OID: lambda text: str(UUID(text)) if _UUID_PATTERN.fullmatch(text) else OPAQUE_VALUE,
+    _DATE_OID: lambda text: text if _DATE_PATTERN.fullmatch(text) else OPAQUE_VALUE,
+    types["numeric"].oid: lambda text: (
+        text if _CANONICAL_NUMERIC_PATTERN.fullmatch(text) else TypedValue("numeric", text)
+    ),
+}
+"""A string result is the server's spelling of the value, because a statement may cast it to text."""
 
 ENCODABLE_OIDS = _INTEGER_OIDS | _TEXT_OIDS
 
@@ -97,8 +114,8 @@ class ValueDecoder:
             if type_oid in _LIMIT_FORMATTERS and (is_binary or type_oid in _TYPED_TEXT_OIDS):
                 text = _LIMIT_FORMATTERS[type_oid](data) if is_binary else data.decode(self._codec)
                 return TypedValue(types[type_oid].name, text)
-            if type_oid == _DATE_OID and not is_binary and len(data) != len("2000-01-01"):
-                return OPAQUE_VALUE  # The server drops its time of day.
+            if not is_binary and (normalize_text := _TEXT_NORMALIZERS.get(type_oid)):
+                return normalize_text(data.decode(self._codec))
             if type_oid in (_TEXT_OIDS if is_binary else _LITERAL_OIDS) or type_oid in self._enum_oids:
                 return data.decode(self._codec)
             if type_oid in _ARRAY_OIDS:

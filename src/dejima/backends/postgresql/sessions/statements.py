@@ -111,8 +111,8 @@ class SessionStatement(Struct):
     """The statement that PREPARE, EXECUTE or DEALLOCATE names, or "" for all."""
     execute_arguments: list[str] | None = None
     """The token of each argument of EXECUTE, or "" for any other expression."""
-    declares_real: bool = False
-    """It is a PREPARE with a parameter type that may round an integer."""
+    declared_types: frozenset[str] = frozenset()
+    """The tokens of the parameter types of a PREPARE."""
     plan: Any = None
     """Whatever the planner derived from `query`."""
     outcome_key: str = ""
@@ -143,7 +143,6 @@ _WRITE_KEYWORDS = split_names("delete insert merge update")
 _QUERY_KEYWORDS = _WRITE_KEYWORDS | split_names("( select table values with")
 _EFFECT_KEYWORDS = split_names("analyse analyze discard listen notify unlisten")
 _WRITE_TOKEN_KEYWORDS = split_names("analyse analyze do lock notify vacuum")
-_REAL_TYPES = split_names("float float4 real")
 _UNREPEATABLE_KEYWORDS = split_names("close copy deallocate discard fetch move prepare")
 _LITERAL_PATTERN = re.compile(
     r"""["'0-9](?:(?<=")([^"]*+")|(?<=')[^']*+'|(?<=[0-9])(?<![\w$\x80-\U0010ffff].)[0-9]*+)"""
@@ -506,7 +505,7 @@ def _add_control_command(statement: SessionStatement, tokens: Tokens) -> None:
         statement.prepared_name = tokens.get_name(1)
         query_start = min(tokens.find_token(2, "as") + 1, end)
         statement.query = tokens.get_text(query_start, end)
-        statement.declares_real = any(tokens[index] in _REAL_TYPES for index in range(2, query_start))
+        statement.declared_types = frozenset(tokens[index] for index in range(2, query_start - 1)) - {*"(,)"}
     elif keyword == "deallocate":
         statement.prepared_name = "" if tokens[end - 1] == "all" else tokens.get_name(end - 1)
     elif keyword == "discard":
