@@ -29,6 +29,7 @@ One file per design decision: the problem, each option with its numbers, and the
 - [The rows of an evicted member](evicted-rows.md)
 - [Evaluating expressions](expressions.md)
 - [Refusing the writes of a hot row within a second](failure-latency.md)
+- [An independent fault check of attempt workers and suspension](fault-check-workers-and-suspension.md)
 - [A hundred consumers of the change feed](feed-fan-out.md)
 - [Migrations of frameworks under load](framework-migrations.md)
 - [`gimlet` on 76 machines: HTTP workers, full size and 30 minutes](full-size.md)
