@@ -1,13 +1,13 @@
 """The change feed, as server-sent events.
 
-Each consumer pulls from the database at its own pace, so a slow one holds at most one page in memory and
-never delays a commit. A large event is encoded and sent in parts.
+Each consumer pulls pages at its own pace, so a slow one holds at most one page in memory and never delays a
+commit. Consumers at the same cursor share one read and one encoding. A large event is sent in parts.
 """
 
 import asyncio
 import re
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 from urllib.parse import parse_qs
@@ -24,6 +24,10 @@ from dejima.runtime.service import create_not_primary_refusal
 PAGE_COMMIT_COUNT = 128
 PART_ROW_COUNT = 1000
 HEARTBEAT_INTERVAL_SECONDS = 15
+MIN_PUBLICATION_INTERVAL_SECONDS = 0.01
+PUBLICATION_INTERVAL_SECONDS_PER_STREAM = 0.0005
+"""About ten times the cost of one send, which bounds the feed's share of the event loop."""
+MAX_PUBLICATION_INTERVAL_SECONDS = 0.5
 STREAM_HEAD = format_head(200, "Cache-Control: no-store", content_type="text/event-stream; charset=utf-8")
 
 
@@ -54,11 +58,29 @@ class Page(NamedTuple):
     """Each encodes the next bytes of the stream."""
 
 
+class Part(NamedTuple):
+    """The result of one read."""
+
+    data: bytes
+    page: Page | None = None
+    """The rest of the page, if `data` is its start."""
+
+
+PartCallback = Callable[[Part | Refusal], None]
+
+
 class ChangeFeed:
+    """Publishes commits at intervals. Pages end at `published_position`, so streams reach equal cursors."""
+
     def __init__(self, context: ApiContext) -> None:
         self.context = context
         self.streams: set[ChangeStream] = set()
-        context.service.add_commit_listener(self._resume_streams)
+        self.published_position = 0
+        self._loop = asyncio.get_running_loop()
+        self._next_publication_time = 0.0
+        self._is_publication_scheduled = False
+        self._running_reads: dict[Hashable, list[PartCallback]] = {}
+        context.service.add_commit_listener(self._schedule_publication)
 
     def open_stream(self, connection: Responder, request: Request) -> None:
         service = self.context.service
@@ -77,7 +99,20 @@ class ChangeFeed:
             return self._refuse_cursor(connection, STATUS_HEADS[Status.INVALID], refusal)
         stream = ChangeStream(self, connection, request.token, cursor, tables)
         self.streams.add(stream)
+        if position != self.published_position:
+            self._schedule_publication()
         connection.start_stream(stream)
+
+    def submit_read(self, key: Hashable, read: Callable[[Reader], Part], reply: PartCallback) -> None:
+        """Reply with the result of `read`, or with that of the running read that has the same `key`."""
+        if key in self._running_reads:
+            return self._running_reads[key].append(reply)
+        self._running_reads[key] = [reply]
+        self.context.queries.submit_feed_read(read, partial(self._finish_read, key))
+
+    def _finish_read(self, key: Hashable, result: Part | Refusal) -> None:
+        for reply in self._running_reads.pop(key):
+            reply(result)
 
     def _refuse_cursor(self, connection: Responder, head: bytes, refusal: Refusal) -> None:
         """A primary that has been replaced does not know the cursors of its successor."""
@@ -93,7 +128,19 @@ class ChangeFeed:
         else:
             confirm_epoch(send_response)
 
-    def _resume_streams(self) -> None:
+    def _schedule_publication(self) -> None:
+        if self.streams and not self._is_publication_scheduled:
+            self._is_publication_scheduled = True
+            self._loop.call_at(self._next_publication_time, self._publish_commits)
+
+    def _publish_commits(self) -> None:
+        interval_seconds = min(
+            MIN_PUBLICATION_INTERVAL_SECONDS + PUBLICATION_INTERVAL_SECONDS_PER_STREAM * len(self.streams),
+            MAX_PUBLICATION_INTERVAL_SECONDS,
+        )
+        self._next_publication_time = self._loop.time() + interval_seconds
+        self._is_publication_scheduled = False
+        self.published_position = self.context.service.get_position()
         for stream in tuple(self.streams):
             stream.resume()
 
@@ -110,16 +157,24 @@ class ChangeStream:
         self._parts: deque[Callable[[], bytes]] = deque()
         """The unsent rest of the page before `_cursor`. It can start within an event."""
         self._is_reading = False
-        self._has_unread_commits = False
+        self._empty_read_position = -1
+        """The `published_position` when a read last found no commit."""
         self._heartbeat_timer: asyncio.TimerHandle | None = None
         """None until the head is sent. That waits for the first page, so a bad cursor is an HTTP error."""
 
     def resume(self) -> None:
-        self._has_unread_commits = True
-        if not self._is_reading and self._connection.is_writable and self._is_open():
-            self._is_reading = True
-            self._has_unread_commits = False
-            self._feed.context.queries.submit_feed_read(self._read_part, self._send_part)
+        if self._is_reading or not self._is_open() or not self._check_token():
+            return
+        if not self._connection.is_writable:
+            return
+        unread_count = self._feed.published_position - self._cursor.position
+        if self._parts:
+            self._is_reading, encode_part = True, self._parts[0]
+            self._feed.submit_read(encode_part, lambda _: Part(encode_part()), self._send_part)
+        elif unread_count > 0 or self._heartbeat_timer is None:
+            self._is_reading, commit_count = True, max(min(unread_count, PAGE_COMMIT_COUNT), 1)
+            read = partial(self._read_page, self._cursor, commit_count)
+            self._feed.submit_read((self._cursor, self._tables), read, self._send_part)
 
     def close(self) -> None:
         self._feed.streams.discard(self)
@@ -130,18 +185,20 @@ class ChangeStream:
     def _is_open(self) -> bool:
         return self._connection.stream is self
 
-    def _read_part(self, reader: Reader) -> tuple[Page | None, bytes]:
-        """Return the next bytes, and the rest of their page if that is new. It may be called again."""
-        if self._parts:
-            return None, self._parts[0]()
-        cursor, parts = self._read_page(reader)
-        return Page(cursor, parts[1:]), parts[0]()
+    def _check_token(self) -> bool:
+        """Return whether the stream's token is valid, and otherwise end the stream."""
+        context = self._feed.context
+        if not (access := context.tokens.get_access(self._token)):
+            self._send_error(
+                Refusal(Status.INVALID, "unauthorized", "the token was revoked", context.service.name)
+            )
+        return bool(access)
 
-    def _read_page(self, reader: Reader) -> Page:
-        cursor, history = self._cursor, self._feed.context.service.history
+    def _read_page(self, cursor: Cursor, commit_count: int, reader: Reader) -> Part:
+        history = self._feed.context.service.history
         parts: list[Callable[[], bytes]] = []
         events: list[bytes] = []
-        for commit in reader.read_changes(cursor.position, PAGE_COMMIT_COUNT, self._tables):
+        for commit in reader.read_changes(cursor.position, commit_count, self._tables):
             selected = [entry for entry in enumerate(commit.transactions.items(), 1) if entry[1][1]]
             if cursor.counts_all:
                 remaining = [entry for entry in selected if entry[0] > cursor.event_count]
@@ -168,29 +225,30 @@ class ChangeStream:
                 events.append(b"]}\n\n")
             if not remaining or event_cursor != cursor:
                 events.append(f"id: {cursor.format_id(history)}\n\n".encode())
-        return Page(cursor, [*parts, partial(b"".join, events)])
+        parts.append(partial(b"".join, events))
+        return Part(parts[0](), Page(cursor, parts[1:]))
 
-    def _send_part(self, result: tuple[Page | None, bytes] | Refusal) -> None:
+    def _send_part(self, result: Part | Refusal) -> None:
         self._is_reading = False
-        context = self._feed.context
-        if not self._is_open():
+        if not self._is_open() or not self._check_token():
             return
-        if not context.tokens.get_access(self._token):
-            result = Refusal(Status.INVALID, "unauthorized", "the token was revoked", context.service.name)
         if isinstance(result, Refusal):
             return self._send_error(result)
         if self._heartbeat_timer is None:
             self._connection.write_stream(STREAM_HEAD)
             self._send_heartbeat()
-        page, events = result
+        events, page = result
         if page is None:
             self._parts.popleft()
         else:
             self._cursor, self._parts = page.cursor, deque(page.parts)
         if events:
             self._connection.write_stream(events)
-        if events or self._has_unread_commits:
-            self.resume()
+        elif self._empty_read_position == self._feed.published_position:
+            return
+        else:  # The read may have begun before the last publication.
+            self._empty_read_position = self._feed.published_position
+        self.resume()
 
     def _send_error(self, refusal: Refusal) -> None:
         self.close()
