@@ -6,8 +6,8 @@ import pytest
 
 from dejima.config.model import Settings, Share
 from dejima.model.transactions import Status
+from dejima.protocol.contention.batch_size import BatchSizeLimit
 from dejima.protocol.messages import ChunkRequest
-from dejima.protocol.transactions.admission import BatchSizeLimit
 from dejima.verification.simulation.actions import UpdateItem, UpdatePair
 from dejima.verification.simulation.schema import STATE_QUERY, build_alliance, open_databases
 from tests.protocol.scenarios import Scenario, SqlAction, create_rule_scenario

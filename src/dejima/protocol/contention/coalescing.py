@@ -17,6 +17,7 @@ from dejima.protocol.attempts.coordinator_state import (
     Conflict,
     CoordinatorPhase,
     CoordinatorState,
+    Failed,
     Interrupted,
 )
 from dejima.protocol.clock import Clock
@@ -67,7 +68,7 @@ class Coalescer(BatchPolicy):
         is_suspended = self._clock.now < max(
             self._suspended_until, self._coordinator.leads.straggler_time + 2 * _SUSPENSION_SECONDS
         )
-        candidates: dict[tuple[bool, int], list[Transaction]] = {}
+        candidates: dict[tuple[bool, bool, int], list[Transaction]] = {}
         remainder = []
         for transaction in transactions:
             is_shared = self._transactions.shared_templates.get(transaction.get_template())
@@ -76,8 +77,11 @@ class Coalescer(BatchPolicy):
             if is_excluded or self._is_likely_blocked(transaction):
                 remainder.append(transaction)
             else:
-                candidates.setdefault((bool(is_shared), transaction.max_step_count), []).append(transaction)
-        for (_, max_count), group in candidates.items():
+                # The refusal of a new step aborts its batch, which must not happen to an admitted one again.
+                is_admitted = self._transactions.admission.is_admitted(transaction)
+                key = (bool(is_shared), is_admitted, transaction.max_step_count)
+                candidates.setdefault(key, []).append(transaction)
+        for (_, _, max_count), group in candidates.items():
             for start in range(0, len(group), max_count):
                 steps = group[start : start + max_count]
                 if len(steps) < MIN_COALESCED_COUNT:
@@ -95,12 +99,19 @@ class Coalescer(BatchPolicy):
         self._excluded_until.put(transaction.get_template(), self._clock.now + _SUSPENSION_SECONDS)
 
     def check_trial(self, attempt: CoordinatorState, trial: Trial) -> AbortReason | None:
-        """Abort if one write would make another wait for a lock, a turn or other peers."""
+        """Abort if one write would make another wait for a lock, a turn or other peers, or is refused."""
         is_mixed = len({bool(result.changes) for result in trial.steps if not result.refusal}) > 1
         is_contended = self._hot_keys.find_host(trial.locks) or self._locks.has_conflict(
             trial.locks, attempt.participation
         )
-        return Conflict() if is_mixed or is_contended else None
+        if is_mixed or is_contended:
+            return Conflict()
+        refusals = {
+            index: refusal
+            for index, transaction in attempt.participation.transactions.items()
+            if (refusal := self._transactions.admission.admit_step(transaction, trial.steps[index]))
+        }
+        return Failed(refusals[min(refusals)], tuple(refusals)) if refusals else None
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
         committed = self._delivery.unconfirmed[attempt.participation.header.number]

@@ -59,13 +59,11 @@ class Scheduler(BatchPolicy):
             return
         alarm.time = math.inf
         runnable, capacity = self._transactions.runnable, self._get_capacity()
-        excess_writes = self._transactions.excess_writes
+        late_writes = self._transactions.late_writes
         if capacity < len(runnable):
             # Interactive transactions hold locks that others may wait for, and local ones wait for no member.
             for transaction in [
-                entry
-                for entry in runnable
-                if entry.session or entry.is_likely_local or entry in excess_writes
+                entry for entry in runnable if entry.session or entry.is_likely_local or entry in late_writes
             ]:
                 runnable.remove(transaction)
                 runnable.appendleft(transaction)
@@ -80,7 +78,7 @@ class Scheduler(BatchPolicy):
             elif not transaction.waiters:
                 message = "the write was aborted after its timeout"
                 self._transactions.refuse_overloaded(transaction, "timeout", message)
-            elif transaction in excess_writes:
+            elif transaction in late_writes:
                 self._start_attempt(transaction)
             elif self._hot_keys.hosts and (host := self._predict_host(transaction)):
                 self._transactions.contended.append((transaction, host))
@@ -98,16 +96,15 @@ class Scheduler(BatchPolicy):
         attempt.may_yield = not (transaction.session or transaction.has_yielded)
 
     def check_trial(self, attempt: CoordinatorState, trial: Trial) -> AbortReason | None:
-        """Refuse a write to a busy group beyond the admission limit, and queue one that needs a hot key."""
+        """Refuse a shared write that is late or beyond its route's limit. Queue one that needs a hot key."""
         transaction, result = attempt.participation.transactions[0], trial.steps[0]
-        refusal = self._transactions.excess_writes.pop(transaction, None)
-        if refusal and result.changes and self._transactions.has_open_write(result.changes.keys()):
+        refusal = self._transactions.late_writes.pop(transaction, None)
+        if refusal and result.changes:
             return Failed(refusal)
-        if not self._hot_keys.hosts:
-            return None
-        host = self._hot_keys.find_host(trial.locks)
+        host = self._hot_keys.find_host(trial.locks) if self._hot_keys.hosts else ""
         if not (host and transaction.may_queue and (result.changes or result.refusal)):
-            return None
+            refusal = self._transactions.admission.admit_step(transaction, result)
+            return Failed(refusal) if refusal else None
         if result.changes and transaction.statements:
             self._hot_keys.queued_templates.put(transaction.get_template(), True)
         return Diverted(host)

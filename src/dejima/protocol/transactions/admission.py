@@ -1,141 +1,182 @@
-"""Limits an origin's open writes, and the size of its batches, so that no standing queue forms."""
+"""Decides at the origin which shared writes may start while some member is overloaded.
+
+A write's *route* is the set of this peer's groups that it changes, or the host of its contention queue.
+Each route has a `ConcurrencyLimit`, and so have the writes that wait for their first trial here. Only that
+trial shows the route, so a refusal before it relies on the recent routes of the write's template.
+"""
 
 import math
-from collections import deque
+from collections.abc import Iterable
 
-from dejima.config.model import Settings
+from dejima.engine.interface import StepResult
+from dejima.model.changes import WRITE, LockSet
+from dejima.model.transactions import Refusal, Status
+from dejima.protocol.clock import Clock
+from dejima.protocol.membership.roster import Roster
+from dejima.protocol.recent import RecentMap
+from dejima.protocol.transactions.concurrency_limit import ConcurrencyLimit
+from dejima.protocol.transactions.transaction import Transaction
 
-_WINDOW_SECONDS = 0.1
-_MAX_WINDOW_SECONDS = 0.5
-_MIN_SAMPLE_COUNT = 16
-"""A window with fewer commits is extended, because a few writes may all need one slow member."""
-_DRAINING_FACTOR = 0.95
-"""A latency that falls faster from window to window is the backlog of a stall, which ends by itself."""
-_IDLE_SECONDS = 1.0
-MAX_BATCH_SECONDS = 0.6
-_MIN_STEP_COUNT = 32
-_MIN_LIMIT = 8
-_DECREASE_FACTOR = 0.85
-_INCREASE_FACTOR = 1.1
-_BASE_DRIFT_SECONDS = 0.0002
-"""Per window. It lets the base latency follow a network that has become slower."""
-_DRAIN_SECONDS = 2.0
-"""A delay that outlasts this time at `_MIN_LIMIT` is external: this peer's writes do not cause it."""
-_JITTER_FACTOR = 1.5
-_MAX_EXTERNAL_DELAY_SECONDS = 1.5
-"""The delay may be the queue of other origins, which would otherwise raise each other's targets for ever."""
-_EXTERNAL_DELAY_MEMORY_SECONDS = 5.0
-_MAX_GROWTH_PAUSE_SECONDS = 5.0
+Route = tuple[str, ...] | str
+_LOCAL_ROUTE: Route = ()
+
+_BACKLOG_FACTOR = 2.0
+_ROUTE_DELAY_FACTOR = 0.25
+_TRIAL_DELAY_FACTOR = 0.1
+"""These three multiply `max_queue_delay_ms`."""
+_EARLY_FRACTION = 0.8
+"""Of a route's limit. Writes beyond it get no trial, so that few are refused after theirs."""
+_ROUTE_MEMORY_SECONDS = 30.0
+_PROBES_PER_SECOND = 20
+_MAX_PROBE_COUNT = 16
+"""A probe is the trial of a write that will probably be refused. It finds the new routes of a template."""
 
 
-class AdmissionLimit:
-    """The queue may be at any member, so the signal is latency.
+def compute_session_template(locks: LockSet) -> int | None:
+    """Return the template of an interactive transaction whose first write needs `locks`, if they write."""
+    names = frozenset([key[0] for key, mode in locks.items() if mode & WRITE])
+    return hash(names) if names else None
 
-    A fault delays some writes, but overload delays all. So the limit shrinks only while the fastest commit
-    of consecutive windows has waited for half of `max_queue_delay_ms`, or while writes time out instead.
-    """
 
-    def __init__(self, settings: Settings) -> None:
-        self._max_limit = settings.max_queued_transactions
-        self._target_delay_seconds = settings.max_queue_delay_ms / 2000
-        self._limit = float(self._max_limit)
-        self._base_seconds = math.inf
-        self._fastest_seconds = math.inf
-        self._window_start = self._arrival_time = -math.inf
-        self._sample_count = self._queued_commit_count = 0
-        self._previous_seconds = 0.0
-        self._external_delay_seconds = self._min_limit_seconds = 0.0
-        self._delayed_window_time = self._timely_window_time = -math.inf
-        self._growth_time = -math.inf
-        """From then on, windows without a commit raise the limit, which pending writes may occupy."""
+class Admission:
+    def __init__(self, roster: Roster, clock: Clock) -> None:
+        self._roster = roster
+        self._clock = clock
+        self._trials = self._create_limit(_TRIAL_DELAY_FACTOR)
+        self._routes: dict[Route, ConcurrencyLimit] = {}
+        self._route_times: RecentMap[int, dict[Route, float]] = RecentMap(512)
+        """By template, when a write last took each route."""
+        self._expiry_time = clock.now
+        self._overload_time = -math.inf
+        """When a write last found that its route has a limit."""
+        self._awaited_routes: dict[Transaction, list[ConcurrencyLimit]] = {}
+        """The writes without a trial whose possible routes all have a limit."""
+        self._probe_time = -math.inf
 
-    def record_commit(self, latency_seconds: float) -> None:
-        self._sample_count += 1
-        if latency_seconds < self._fastest_seconds:
-            self._fastest_seconds = latency_seconds
+    def list_routes(self, template: int) -> list[Route]:
+        """Return the recent routes of `template`, or nothing unless its writes were all shared."""
+        min_time = self._clock.now - _ROUTE_MEMORY_SECONDS
+        routes = [route for route, time in (self._route_times.get(template) or {}).items() if time > min_time]
+        return [] if _LOCAL_ROUTE in routes else routes
 
-    def record_queued_commit(self) -> None:
-        """The latency of a contention queue is no sample, but its timeouts can lower the limit."""
-        self._queued_commit_count += 1
+    def check_session(self, template: int) -> Refusal | None:
+        """Return the refusal of an interactive transaction that is about to lock its first written row."""
+        return self._check_early(self._list_limits(template))
 
-    def record_timeout(self, start_time: float, now: float, open_count: int) -> None:
-        """Admit no write in place of this one, unless another has committed in time since `start_time`."""
-        if self._is_late(now - start_time) and self._timely_window_time < start_time:
-            self._growth_time = now + min(now - start_time, _MAX_GROWTH_PAUSE_SECONDS)
-            if open_count > _MIN_LIMIT:
-                self._limit = min(self._limit, open_count - 1)
+    def admit_to_trial(self, transaction: Transaction) -> Refusal | None:
+        """Count a new write, or return its refusal. An interactive one has passed `check_session`."""
+        if transaction.session is None and (limits := self._list_limits(transaction.get_template())):
+            if refusal := self._check_early(limits):
+                return refusal
+            if all(limit.limit < math.inf for limit in limits):
+                self._awaited_routes[transaction] = limits
+        transaction.limit, transaction.admission_time = self._trials, self._clock.now
+        self._trials.add_write(self._clock.now)
+        return None
 
-    def record_slow_link(self) -> None:
-        """A write has committed over a slow link, which keeps more writes open without any queue."""
-        self._limit = min(self._limit + 1, self._max_limit)
+    def is_admitted(self, transaction: Transaction) -> bool:
+        """Return whether `admit_to_route` will not refuse `transaction`."""
+        return transaction.limit is not self._trials
 
-    def compute_limit(self, now: float, open_count: int) -> int:
-        if now - self._arrival_time > _IDLE_SECONDS:
-            self._limit, self._previous_seconds = self._max_limit, 0.0
-        self._arrival_time = now
-        is_uncertain = 0 < self._sample_count < _MIN_SAMPLE_COUNT and self._is_late(self._fastest_seconds)
-        if now - self._window_start >= (_MAX_WINDOW_SECONDS if is_uncertain else _WINDOW_SECONDS):
-            self._close_window(now, open_count)
-        return int(self._limit)
+    def admit_step(self, transaction: Transaction, result: StepResult) -> Refusal | None:
+        """Like `admit_to_route`, for the `result` of a write's trial. One without an effect has no route."""
+        if result.changes or result.operations or result.chunks:
+            return self.admit_to_route(transaction, tuple(sorted(result.changes)))
+        return None
 
-    def _is_late(self, latency_seconds: float) -> bool:
-        return (
-            latency_seconds > self._base_seconds + self._external_delay_seconds + self._target_delay_seconds
-        )
+    def admit_to_route(self, transaction: Transaction, route: Route) -> Refusal | None:
+        """Move a write from the limit of the trials to that of `route`, or return its refusal."""
+        if transaction.limit is not self._trials:
+            return None
+        now = self._clock.now
+        self._trials.complete_write(now, transaction.admission_time)
+        self._awaited_routes.pop(transaction, None)
+        transaction.limit = None
+        self._record_route(transaction, route)
+        if route == _LOCAL_ROUTE:
+            return None
+        if (limit := self._routes.get(route)) is None:
+            limit = self._routes[route] = self._create_limit(_ROUTE_DELAY_FACTOR)
+        if limit.limit < math.inf:
+            self._overload_time = now
+            if limit.compute_free_count(now) < 1 and now >= self._clock.get_backlog_end_time():
+                limit.record_refusal(now)
+                return self._create_refusal([limit])
+        transaction.limit, transaction.admission_time = limit, now
+        limit.add_write(now)
+        return None
 
-    def _close_window(self, now: float, open_count: int) -> None:
-        fastest_seconds, self._fastest_seconds = self._fastest_seconds, math.inf
-        window_seconds = min(now - self._window_start, _MAX_WINDOW_SECONDS)
-        self._window_start, self._sample_count = now, 0
-        queued_count, self._queued_commit_count = self._queued_commit_count, 0
-        if fastest_seconds == math.inf:
-            if now >= self._growth_time:
-                self._limit = min(self._limit + 1 + queued_count, self._max_limit)
+    def release_write(self, transaction: Transaction) -> None:
+        """`transaction` has its outcome."""
+        limit, outcome, now = transaction.limit, transaction.outcome, self._clock.now
+        if limit is None or outcome is None:
             return
-        self._base_seconds = min(self._base_seconds + _BASE_DRIFT_SECONDS, fastest_seconds)
-        self._update_external_delay(now, window_seconds, fastest_seconds)
-        is_draining = fastest_seconds < _DRAINING_FACTOR * self._previous_seconds
-        if not self._is_late(fastest_seconds):
-            self._limit = self._limit * _INCREASE_FACTOR + 1
-            self._timely_window_time = now
-        elif self._is_late(self._previous_seconds) and not is_draining:
-            self._limit = max(min(self._limit, open_count) * _DECREASE_FACTOR, _MIN_LIMIT)
-        self._limit, self._previous_seconds = min(self._limit, self._max_limit), fastest_seconds
+        if self._awaited_routes:
+            self._awaited_routes.pop(transaction, None)
+        start_time = max(transaction.admission_time, min(self._clock.get_backlog_end_time(), now))
+        if outcome.error is None or outcome.status in (Status.REJECTED, Status.INVALID):
+            limit.complete_write(now, None if transaction.transferred_result else start_time)
+        elif outcome.error.code == "timeout":
+            limit.time_out_write(now, start_time)
+        else:
+            limit.remove_write()
 
-    def _update_external_delay(self, now: float, window_seconds: float, fastest_seconds: float) -> None:
-        """A slow disk or a saturated machine delays each write at any load, so refusals gain nothing."""
-        if now > self._delayed_window_time + _EXTERNAL_DELAY_MEMORY_SECONDS:
-            self._external_delay_seconds = self._min_limit_seconds = 0.0
-        if (delay_seconds := fastest_seconds - self._base_seconds) > self._target_delay_seconds:
-            self._delayed_window_time = now
-        if self._limit >= 4 * _MIN_LIMIT:
-            self._min_limit_seconds = 0.0
-        # Each window without a commit has raised the limit by one.
-        elif self._limit < 2 * _MIN_LIMIT and self._is_late(fastest_seconds):
-            self._min_limit_seconds += window_seconds
-            if self._min_limit_seconds >= _DRAIN_SECONDS:
-                self._external_delay_seconds = min(
-                    _JITTER_FACTOR * delay_seconds, _MAX_EXTERNAL_DELAY_SECONDS
-                )
-                self._min_limit_seconds = 0.0
+    def _list_limits(self, template: int) -> list[ConcurrencyLimit]:
+        """Return the limits of which a write needs one. It is cheap, and empty, without an overload."""
+        now = self._clock.now
+        if self._trials.limit == math.inf and now > self._overload_time + _ROUTE_MEMORY_SECONDS:
+            return []
+        return [self._routes[route] for route in self.list_routes(template)]
 
+    def _check_early(self, limits: list[ConcurrencyLimit]) -> Refusal | None:
+        now = self._clock.now
+        if not limits or now < self._clock.get_backlog_end_time():
+            return None
+        if self._trials.compute_free_count(now) < 1:
+            limits = [self._trials]
+        else:
+            free_count = sum([limit.compute_free_count(now, _EARLY_FRACTION) for limit in limits])
+            if free_count == math.inf or free_count > self._count_awaiting(limits):
+                return None
+        if self._take_probe():
+            return None
+        for limit in limits:
+            limit.record_refusal(now, 1 / len(limits))
+        return self._create_refusal(limits)
 
-class BatchSizeLimit:
-    """Keeps a batch below `MAX_BATCH_SECONDS`, and within twice a size that has been measured."""
+    def _count_awaiting(self, limits: list[ConcurrencyLimit]) -> int:
+        return sum([limits[0] in awaited for awaited in self._awaited_routes.values()])
 
-    def __init__(self, max_step_count: int) -> None:
-        self.step_count = _MIN_STEP_COUNT
-        self._max_step_count = max_step_count
-        self._samples = deque([max_step_count], maxlen=2)
-        """One slow batch may be a stall, so the better of the last two counts."""
+    def _take_probe(self) -> bool:
+        now = self._clock.now
+        probe_time = max(self._probe_time, now - _MAX_PROBE_COUNT / _PROBES_PER_SECOND)
+        if probe_time + 1 / _PROBES_PER_SECOND > now:
+            return False
+        self._probe_time = probe_time + 1 / _PROBES_PER_SECOND
+        return True
 
-    def record_batch(self, step_count: int, seconds: float) -> None:
-        is_slow = seconds > MAX_BATCH_SECONDS
-        self._samples.append(
-            int(step_count * MAX_BATCH_SECONDS / seconds) if is_slow else self._max_step_count
+    def _record_route(self, transaction: Transaction, route: Route) -> None:
+        now = self._clock.now
+        if now > self._expiry_time:
+            self._expiry_time = now + _ROUTE_MEMORY_SECONDS
+            self._routes = {
+                route: limit
+                for route, limit in self._routes.items()
+                if limit.open_count or limit.arrival_time > now - 2 * _ROUTE_MEMORY_SECONDS
+            }
+        for template in (transaction.get_template(), transaction.session_template):
+            if template is not None:
+                route_times = self._route_times.get(template) or {}
+                route_times[route] = now
+                self._route_times.put(template, route_times)
+
+    def _create_limit(self, delay_factor: float) -> ConcurrencyLimit:
+        seconds = self._roster.alliance.settings.max_queue_delay_ms / 1000
+        return ConcurrencyLimit(_BACKLOG_FACTOR * seconds, delay_factor * seconds, self._clock.now)
+
+    def _create_refusal(self, limits: Iterable[ConcurrencyLimit]) -> Refusal:
+        count = int(sum(limit.limit for limit in limits))
+        message = (
+            f"writes arrive faster than they commit, so this peer limits those of this kind to {count}"
         )
-        self.step_count = min(self.compute_capacity(), max(self.step_count, 2 * step_count))
-
-    def compute_capacity(self) -> int:
-        """Return how many steps are expected to fit into a batch."""
-        return max(*self._samples, _MIN_STEP_COUNT)
+        return Refusal(Status.OVERLOADED, "queue_full", message, self._roster.name)

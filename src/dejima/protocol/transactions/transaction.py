@@ -12,6 +12,7 @@ from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.protocol.messages import Delegate, Hint
 from dejima.protocol.sequencer.locks import LockOwner
+from dejima.protocol.transactions.concurrency_limit import ConcurrencyLimit
 
 _LITERAL = re.compile(r"'[^']*'|\b\d+\b")
 
@@ -42,7 +43,14 @@ class Transaction:
     changed_groups: tuple[str, ...] = ()
     """This peer's groups that its last accepted trial has changed."""
 
+    # Admission.
+    limit: ConcurrencyLimit | None = None
+    """The one that has counted it since `admission_time`."""
+    admission_time: float = 0.0
+
     # Interactive transactions.
+    session_template: int | None = None
+    """See `compute_session_template`."""
     captured: Captured | None = None
     """Replayed in place of `statements`. That is valid only while `session_locks` are never released."""
     session: LockOwner | None = None
@@ -66,7 +74,6 @@ class Transaction:
     """A write yields once, because its own trial may be what keeps the suspect from answering."""
     max_step_count: int = 60
     """Of a coalesced attempt that this write may share. `Vote.step_mask` has a bit for each step."""
-    needs_slow_link: bool = False
 
     # Contention queues.
     may_queue: bool = True
