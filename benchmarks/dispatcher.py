@@ -66,10 +66,14 @@ def run_on_cores(cores: list[int]) -> Iterator[None]:
 def start_split_cluster(
     parameters: GimletParameters, directory: Path, dispatcher_cores: list[int], other_cores: list[int]
 ) -> Iterator[None]:
-    """Start the dispatcher and the other nodes as two hosts, each with a database server."""
+    """Start the dispatchers that get load and the other nodes as two hosts, each with a database server."""
     generate_directory(parameters, directory)
+    number = parameters.booking_dispatcher
+    dispatchers = [
+        f"dispatcher_{each}" for each in ([number] if number else range(1, parameters.dispatcher_count + 1))
+    ]
     hosts = {  # The nodes of one address divide its cores when they choose their numbers of workers.
-        DISPATCHER_HOST: {"address": "127.0.0.2", "nodes": [f"dispatcher_{parameters.booking_dispatcher}"]},
+        DISPATCHER_HOST: {"address": "127.0.0.2", "nodes": dispatchers},
         OTHER_HOST: {"address": "127.0.0.1"},
     }
     inventory = {name: {"data_directory": name, **keys} for name, keys in hosts.items()}

@@ -159,8 +159,9 @@ async def _run_shard(
             for name, peer in manifest.peers.items()
         }
         session_pools, statements = {}, list_member_statements(parameters)
+        peak_rate = load.rate * (max(load.burst.factor, 1) if load.burst else 1)
         interactive_rates = estimate_interactive_rates(
-            parameters, shard, load.rate or load.client_count / SESSION_SECONDS, load.hot_zone_rate
+            parameters, shard, peak_rate or load.client_count / SESSION_SECONDS, load.hot_zone_rate
         )
         for name in workload.origins:
             peer = manifest.peers[name]

@@ -79,13 +79,17 @@ class SessionPool:
         """Run `operation`, and later call `reply` once, unless the pool is closed.
 
         The status is `pending` only if a write without an idempotency `key` loses the outcome of its COMMIT.
+        An operation whose timeout passes while it waits for a connection is not sent.
         """
 
         async def run_operation() -> None:
             start_time = time.monotonic()
             async with self._semaphore:
                 wait_seconds = time.monotonic() - start_time
-                if operation.latency_class is LatencyClass.READ:
+                if wait_seconds > self._timeout_seconds:
+                    message = f"no SQL connection was free within timeout_seconds={self._timeout_seconds:g}"
+                    response = Response(status=Status.OVERLOADED, error=ErrorBody("pool_timeout", message))
+                elif operation.latency_class is LatencyClass.READ:
                     response = await self._run_query(operation.statements[0], operation.parameters)
                 else:
                     response = await self._run_transaction(operation, key)
