@@ -16,6 +16,7 @@ from dejima.protocol.attempts.prepared_sessions import SessionPreparer
 from dejima.protocol.attempts.resolver import Resolver
 from dejima.protocol.attempts.speculation import Speculator
 from dejima.protocol.attempts.transfer import DeltaTransfer
+from dejima.protocol.backlog import BacklogMonitor
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus import witness_messages
 from dejima.protocol.consensus.consensus import Consensus
@@ -57,6 +58,9 @@ from dejima.protocol.workers.requests import RequestServer
 from dejima.protocol.workers.routing import AttemptRouter
 from dejima.protocol.workers.sequencer import Sequencer
 
+_APPLY_QUEUE_ID = -1
+"""A queue of trials has the index of its process."""
+
 
 class PeerAssembly(AttemptHost):
     _fencing: Fencing
@@ -91,6 +95,9 @@ class PeerAssembly(AttemptHost):
         self._consensus = consensus = Consensus(roster, clock, outbox, random, view, detector, fencing)
         self._order = order = TimestampOrder(roster, clock, outbox, recovered.timestamp)
         self._apply_queue = apply_queue = ApplyQueue(clock, outbox, jobs, history, order)
+        BacklogMonitor(
+            roster, clock, outbox, _APPLY_QUEUE_ID, apply_queue.queue.__len__, lambda: history.position
+        )
         self.barrier = SnapshotBarrier(roster, outbox, fencing, groups, order, apply_queue)
 
         digester = KeyDigester(idempotency_secret)
@@ -310,6 +317,9 @@ class PeerAssembly(AttemptHost):
             self._is_steady,
         )
 
+    def _count_backlog(self) -> int:
+        return super()._count_backlog() + len(self._transactions.runnable)
+
     def _is_steady(self) -> bool:
         """Return whether no start, reconfiguration, schema change or database outage is in progress."""
         return self._fencing.is_current and not (
@@ -349,6 +359,7 @@ class PeerAssembly(AttemptHost):
             messages.Finished: self._attempts.handle_finished,
             messages.Query: self._coordinator.handle_query,
             messages.Stalled: self._resolver.handle_stalled,
+            messages.AdmissionLimit: self._transactions.admission.handle_limit,
             messages.TurnRequest: self._turns.handle_request,
             messages.TurnEnd: self._turns.handle_end,
             messages.TurnGrant: self._router.handle_grant,

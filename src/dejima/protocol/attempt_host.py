@@ -18,6 +18,7 @@ from dejima.protocol.attempts.steps import StepBuilder
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.transfer import DeltaTransfer
 from dejima.protocol.attempts.trials import AttemptTrials, RemoteSequencer
+from dejima.protocol.backlog import BacklogMonitor
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.consensus import Proposer
 from dejima.protocol.consensus.delivery import Delivery
@@ -61,6 +62,7 @@ class AttemptHost:
         estimator: LockEstimator,
         group_records: dict[str, GroupRecord],
         position: int,
+        process_index: int = 0,
     ) -> None:
         self._roster = roster
         self._clock = clock
@@ -70,6 +72,9 @@ class AttemptHost:
         self._jobs = JobQueue(outbox)
         self._history = CommitHistory(position)
         self._runner = TrialRunner(clock, outbox, self._jobs, self._history, self._locks, estimator)
+        self._backlog = BacklogMonitor(
+            roster, clock, outbox, process_index, self._count_backlog, lambda: self._runner.completed_count
+        )
         self._links = LinkMonitor(roster, clock, outbox)
         self._detector = FailureDetector(roster, clock, outbox, self._links)
         self._groups = Groups(roster, outbox, group_records)
@@ -120,7 +125,7 @@ class AttemptHost:
             Propagator(roster, outbox, random, groups, steps, trials, self._transfer, round_grants),
         )
         self._participant = Participant(
-            roster, clock, outbox, detector, links, fencing, groups, order, attempts, executor
+            roster, clock, outbox, detector, links, fencing, groups, order, attempts, executor, self._backlog
         )
         self._coordinator = Coordinator(
             roster,
@@ -144,6 +149,9 @@ class AttemptHost:
         self._range_scheduler = RangeScheduler(
             roster, clock, outbox, random, order, ranges, attempts, self._coordinator, delivery
         )
+
+    def _count_backlog(self) -> int:
+        return self._runner.count_backlog()
 
     def _create_attempt_handlers(self) -> MessageHandlers:
         return {

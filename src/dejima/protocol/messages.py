@@ -285,6 +285,15 @@ class Pong(_Message, tag=14):
     has_database_problem: bool = False
 
 
+class AdmissionLimit(_Message, tag=29):
+    """The sender is overloaded: keep at most `limit` of your clients' writes open in groups with it."""
+
+    queue_id: int
+    """Each of the sender's queues has its own limit, and the lowest holds."""
+    limit: int
+    """0 ends it."""
+
+
 class Stalled(_Message, tag=15):
     """Answers a query: the coordinator cannot obtain the decision, so the receiver should seal."""
 
@@ -513,6 +522,7 @@ Message = (
     | Floor
     | Ping
     | Pong
+    | AdmissionLimit
     | Stalled
     | Recheck
     | TurnRequest

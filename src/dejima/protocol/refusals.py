@@ -34,6 +34,10 @@ def create_unreachable_refusal(node: str) -> Refusal:
     return Refusal(Status.UNAVAILABLE, "peer_unreachable", f"peer {node} is unreachable", node)
 
 
+def create_overload_refusal(peer: str) -> Refusal:
+    return Refusal(Status.OVERLOADED, "queue_full", f"peer {peer} gets more writes than it can run", peer)
+
+
 def create_conflict_refusal(peer: str) -> Refusal:
     message = "the transaction lost a conflict with another one; run it again"
     return Refusal(Status.OVERLOADED, "conflict", message, peer)

@@ -78,7 +78,7 @@ class Coalescer(BatchPolicy):
                 remainder.append(transaction)
             else:
                 # The refusal of a new step aborts its batch, which must not happen to an admitted one again.
-                is_admitted = self._transactions.admission.is_admitted(transaction)
+                is_admitted = transaction in self._transactions.admission.routes
                 key = (bool(is_shared), is_admitted, transaction.max_step_count)
                 candidates.setdefault(key, []).append(transaction)
         for (_, _, max_count), group in candidates.items():
@@ -109,7 +109,7 @@ class Coalescer(BatchPolicy):
         refusals = {
             index: refusal
             for index, transaction in attempt.participation.transactions.items()
-            if (refusal := self._transactions.admission.admit_step(transaction, trial.steps[index]))
+            if (refusal := self._transactions.admission.admit_result(transaction, trial.steps[index]))
         }
         return Failed(refusals[min(refusals)], tuple(refusals)) if refusals else None
 

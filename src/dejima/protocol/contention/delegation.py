@@ -66,9 +66,7 @@ class ContentionRouter:
         contended, candidates, job = self._transactions.contended, [], PredictUpdates([])
         while contended:
             transaction, host = contended.popleft()
-            if refusal := self._transactions.admission.admit_to_route(transaction, host):
-                self._transactions.refuse_transaction(transaction, refusal)
-            elif transaction.may_delegate and (next_hops := self._get_next_hops(host)):
+            if transaction.may_delegate and (next_hops := self._get_next_hops(host)):
                 candidates.append((transaction, host))
                 source = transaction.source.update if transaction.source else transaction.statements
                 job.sources.append((source, list(next_hops)))

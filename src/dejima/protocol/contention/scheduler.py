@@ -81,7 +81,10 @@ class Scheduler(BatchPolicy):
             elif transaction in late_writes:
                 self._start_attempt(transaction)
             elif self._hot_keys.hosts and (host := self._predict_host(transaction)):
-                self._transactions.contended.append((transaction, host))
+                if refusal := self._transactions.admission.admit_without_trial(transaction):
+                    self._transactions.refuse_transaction(transaction, refusal)
+                else:
+                    self._transactions.contended.append((transaction, host))
             else:
                 transactions.append(transaction)
         if len(transactions) >= MIN_COALESCED_COUNT:
@@ -96,15 +99,18 @@ class Scheduler(BatchPolicy):
         attempt.may_yield = not (transaction.session or transaction.has_yielded)
 
     def check_trial(self, attempt: CoordinatorState, trial: Trial) -> AbortReason | None:
-        """Refuse a shared write that is late or beyond its route's limit. Queue one that needs a hot key."""
+        """Refuse a shared write that is late or beyond a member's limit. Queue one that needs a hot key."""
         transaction, result = attempt.participation.transactions[0], trial.steps[0]
-        refusal = self._transactions.late_writes.pop(transaction, None)
-        if refusal and result.changes:
+        late_refusal = self._transactions.late_writes.pop(transaction, None)
+        if late_refusal and result.changes:
+            return Failed(late_refusal)
+        if refusal := self._transactions.admission.admit_result(transaction, result):
             return Failed(refusal)
-        host = self._hot_keys.find_host(trial.locks) if self._hot_keys.hosts else ""
+        if not self._hot_keys.hosts:
+            return None
+        host = self._hot_keys.find_host(trial.locks)
         if not (host and transaction.may_queue and (result.changes or result.refusal)):
-            refusal = self._transactions.admission.admit_step(transaction, result)
-            return Failed(refusal) if refusal else None
+            return None
         if result.changes and transaction.statements:
             self._hot_keys.queued_templates.put(transaction.get_template(), True)
         return Diverted(host)

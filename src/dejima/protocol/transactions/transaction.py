@@ -12,7 +12,6 @@ from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.protocol.messages import Delegate, Hint
 from dejima.protocol.sequencer.locks import LockOwner
-from dejima.protocol.transactions.concurrency_limit import ConcurrencyLimit
 
 _LITERAL = re.compile(r"'[^']*'|\b\d+\b")
 
@@ -42,11 +41,6 @@ class Transaction:
     is_likely_local: bool = False
     changed_groups: tuple[str, ...] = ()
     """This peer's groups that its last accepted trial has changed."""
-
-    # Admission.
-    limit: ConcurrencyLimit | None = None
-    """The one that has counted it since `admission_time`."""
-    admission_time: float = 0.0
 
     # Interactive transactions.
     session_template: int | None = None

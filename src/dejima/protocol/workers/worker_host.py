@@ -46,7 +46,7 @@ class WorkerHost(AttemptHost):
         roster, clock = Roster(start.name, start.alliance), Clock(now)
         roster.protocol_level = start.protocol_level
         roster.listed_peers = dict.fromkeys(start.listed_peers, "").keys()
-        super().__init__(roster, clock, estimator, start.groups, position)
+        super().__init__(roster, clock, estimator, start.groups, position, start.worker_index)
         outbox, detector, groups = self._outbox, self._detector, self._groups
         self.slot_mask = 0
         self._requests = requests
