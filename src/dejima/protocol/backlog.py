@@ -20,11 +20,13 @@ _RESEND_SECONDS = 0.4
 _LEVELS_PER_DOUBLING = 4
 """A sent limit is rounded this coarsely, so it tells no more about the load than the sender's latency."""
 _WINDOW_SECONDS = 0.1
-_RATE_MEMORY_SECONDS = 2.0
-_BACKLOG_FACTOR = 2.0
-_TARGET_FACTOR = 0.15
+_RATE_MEMORY_SECONDS = 3.0
+_RECENT_RATE_MEMORY_SECONDS = 0.3
+_BACKLOG_FACTOR = 1.2
+_TARGET_FACTOR = 0.06
 """These two multiply `max_queue_delay_ms`: the work at which an overload begins, and that during one."""
 _MIN_LENGTH = 8
+_MIN_TARGET_LENGTH = 5
 _GROWTH_FACTOR = 1.2
 _DRAINING_FACTOR = 0.95
 _MAX_ERROR_RATIO = 3.0
@@ -42,8 +44,8 @@ class BacklogController:
         self._target_seconds = _TARGET_FACTOR * max_delay_seconds
         self._overload_length = math.inf
         """The length at which an overload begins. It is finite only while there is a backlog."""
-        self._mean_rate = self._capacity = 0.0
-        """In items per second. The capacity is the higher of the mean and the last window's rate."""
+        self._mean_rate = self._recent_rate = self._capacity = 0.0
+        """In items per second. The capacity is the higher one, because a stall lowers the recent rate."""
         self._window_start, self._completed_count = now, 0
         self._lengths: list[int] = []
         self._previous_length = 0.0
@@ -59,7 +61,8 @@ class BacklogController:
         if seconds < _WINDOW_SECONDS or (length and not count):
             return
         self._mean_rate += (count / seconds - self._mean_rate) * -math.expm1(-seconds / _RATE_MEMORY_SECONDS)
-        self._capacity = max(count / seconds, self._mean_rate)
+        self._recent_rate += (count / seconds - self._recent_rate) * -math.expm1(-seconds / _RECENT_RATE_MEMORY_SECONDS)
+        self._capacity = max(self._recent_rate, self._mean_rate)
         if self.limit < math.inf:
             self._adjust_limit(sum(self._lengths) / len(self._lengths))
         self._check_growth(length)
@@ -68,19 +71,20 @@ class BacklogController:
         self._lengths.clear()
 
     def _check_growth(self, length: int) -> None:
-        if length <= _MIN_LENGTH + self._capacity * self._backlog_seconds:
-            self._overload_length = math.inf
-            return
-        if length > self._overload_length:
-            first_limit = 2 * self._capacity * self._target_seconds / math.sqrt(self._count_origins())
+        max_length = _MIN_LENGTH + self._capacity * self._backlog_seconds
+        if length <= max_length:
+            if length <= max_length / 2:
+                self._overload_length = math.inf
+        elif length > self._overload_length:
+            first_limit = self._capacity * self._backlog_seconds / 2 / math.sqrt(self._count_origins())
             self.limit = max(min(self.limit, first_limit), MIN_LIMIT)
             self._previous_length = self._overload_length = math.inf
-        if self._overload_length == math.inf:
+        elif self._overload_length == math.inf:
             # A steady backlog has a Poisson distribution. Allow for three standard deviations.
             self._overload_length = _GROWTH_FACTOR * length + 3 * math.sqrt(length)
 
     def _adjust_limit(self, length: float) -> None:
-        ratio = max(self._capacity * self._target_seconds, _MIN_LENGTH) / max(length, 1)
+        ratio = max(self._capacity * self._target_seconds, _MIN_TARGET_LENGTH) / max(length, 1)
         if ratio > 1 or length > _DRAINING_FACTOR * self._previous_length:
             ratio = min(max(ratio, 1 / _MAX_ERROR_RATIO), _MAX_ERROR_RATIO)
             self.limit = max(self.limit * ratio**_GAIN, MIN_LIMIT)

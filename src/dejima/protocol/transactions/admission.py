@@ -24,6 +24,8 @@ Route = tuple[str, ...]
 
 _EARLY_FRACTION = 0.8
 """Of a limit. Writes beyond it get no trial, so that few are refused after theirs."""
+_SESSION_FRACTION = 0.4
+"""For interactive transactions. A pool's next one arrives just as its last one ends, and would take all."""
 _ROUTE_MEMORY_SECONDS = 30.0
 _PROBES_PER_SECOND = 20
 _MAX_PROBE_COUNT = 16
@@ -43,6 +45,7 @@ class Admission:
         self.routes: dict[Transaction, Route] = {}
         """Of the open writes that are admitted for good."""
         self._route_counts: Counter[Route] = Counter()
+        self._session_counts: Counter[Route] = Counter()
         self._untried: set[Transaction] = set()
         """The open writes without a route, if each of their likely ones has a limit."""
         self._route_times: RecentMap[int, dict[Route, float]] = RecentMap(512)
@@ -67,14 +70,20 @@ class Admission:
 
     def check_session(self, template: int) -> Refusal | None:
         """Return the refusal of an interactive transaction that is about to lock its first written row."""
-        return self._check_free_counts(self._compute_free_counts(template)) if self._has_limits() else None
+        if not self._has_limits():
+            return None
+        return self._check_free_counts(
+            self._compute_free_counts(template, self._session_counts, _SESSION_FRACTION), 0
+        ) or self._check_free_counts(
+            self._compute_free_counts(template, self._route_counts, _EARLY_FRACTION), len(self._untried)
+        )
 
     def admit_to_trial(self, transaction: Transaction) -> Refusal | None:
         """Return the refusal of a new write. An interactive one has already passed `check_session`."""
         if not self._has_limits() or transaction.session is not None:
             return None
-        free_counts = self._compute_free_counts(transaction.get_template())
-        refusal = self._check_free_counts(free_counts)
+        free_counts = self._compute_free_counts(transaction.get_template(), self._route_counts, _EARLY_FRACTION)
+        refusal = self._check_free_counts(free_counts, len(self._untried))
         if free_counts and refusal is None:
             self._untried.add(transaction)
         return refusal
@@ -95,9 +104,7 @@ class Admission:
     def release_write(self, transaction: Transaction) -> None:
         self._untried.discard(transaction)
         if route := self.routes.pop(transaction, None):
-            self._route_counts[route] -= 1
-            if not self._route_counts[route]:
-                del self._route_counts[route]
+            self._count_write(transaction, route, -1)
 
     def _admit_to_route(self, transaction: Transaction, route: Route) -> Refusal | None:
         self._untried.discard(transaction)
@@ -107,11 +114,17 @@ class Admission:
                 times[route] = self._clock.now
                 self._route_times.put(template, times)
         if route:
-            if self._has_limits() and (entry := self._find_fullest_member(route, 1.0)) and entry[0] <= 0:
+            if self._has_limits() and (entry := self._find_fullest_member(route, self._route_counts, 1.0)) and entry[0] <= 0:
                 return create_overload_refusal(entry[1])
-            self._route_counts[route] += 1
+            self._count_write(transaction, route, 1)
         self.routes[transaction] = route
         return None
+
+    def _count_write(self, transaction: Transaction, route: Route, increment: int) -> None:
+        for counts in (self._route_counts, self._session_counts)[: 1 + (transaction.session is not None)]:
+            counts[route] += increment
+            if not counts[route]:
+                del counts[route]
 
     def _has_limits(self) -> bool:
         if self._clock.now >= self._expiry_time:
@@ -129,13 +142,13 @@ class Admission:
         groups = self._roster.alliance.groups
         return any(name in groups and member in groups[name].members for name in route)
 
-    def _find_fullest_member(self, route: Route, fraction: float) -> tuple[float, str] | None:
+    def _find_fullest_member(self, route: Route, counts: Counter[Route], fraction: float) -> tuple[float, str] | None:
         """Return the fewest writes that fit into `fraction` of a limit on `route`, and whose limit it is."""
         entries = [
             (
                 fraction * limit
                 - sum(
-                    count for other, count in self._route_counts.items() if self._has_member(other, member)
+                    count for other, count in counts.items() if self._has_member(other, member)
                 ),
                 member,
             )
@@ -144,17 +157,17 @@ class Admission:
         ]
         return min(entries, default=None)
 
-    def _compute_free_counts(self, template: int) -> dict[str, float]:
+    def _compute_free_counts(self, template: int, counts: Counter[Route], fraction: float) -> dict[str, float]:
         """Return the fullest member of each route of `template`, or nothing if one has no limit."""
         free_counts = {}
         for route in self.list_routes(template):
-            if (entry := self._find_fullest_member(route, _EARLY_FRACTION)) is None:
+            if (entry := self._find_fullest_member(route, counts, fraction)) is None:
                 return {}
             free_counts[entry[1]] = max(entry[0], 0.0)
         return free_counts
 
-    def _check_free_counts(self, free_counts: dict[str, float]) -> Refusal | None:
-        if not free_counts or sum(free_counts.values()) > len(self._untried):
+    def _check_free_counts(self, free_counts: dict[str, float], untried_count: int) -> Refusal | None:
+        if not free_counts or sum(free_counts.values()) > untried_count:
             return None
         probe_time = max(self._probe_time, self._clock.now - _MAX_PROBE_COUNT / _PROBES_PER_SECOND)
         if probe_time + 1 / _PROBES_PER_SECOND > self._clock.now:
