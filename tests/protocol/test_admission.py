@@ -1,167 +1,78 @@
-"""An origin obeys the limit of an overloaded member, and refuses no write that does not need that member."""
+from dejima.config.model import Settings
+from dejima.protocol.transactions.admission import AdmissionLimit
 
-import pytest
-
-from dejima.config.model import Settings, Share
-from dejima.model.transactions import Status
-from dejima.protocol.backlog import LIMIT_LIFETIME_SECONDS
-from dejima.protocol.messages import AdmissionLimit, Vote
-from dejima.protocol.trial_runner import TrialRunner
-from tests.protocol.scenarios import SqlAction, create_rule_scenario
-
-SCHEMA = """CREATE TABLE entry (id INTEGER PRIMARY KEY, value INTEGER);
-CREATE TABLE memo (id INTEGER PRIMARY KEY)"""
-SHARE = Share("g", "entry", "SELECT id, value FROM entry WHERE id > 0")
-OTHER_SHARE = Share("h", "entry", "SELECT id, value FROM entry WHERE id < 0")
-INSERT = "INSERT INTO entry VALUES ({}, 0)"
-LIMIT = 8
+MAX_LIMIT = Settings().max_queued_transactions
 
 
-def send_limit(scenario, limit, process_index=0):
-    message = AdmissionLimit(process_index, limit)
-    scenario.nodes["a"].call_node(lambda node, now: node.handle_message("b", message, now))
+def list_limits(windows, open_count=200):
+    """Return the limit after each window, which is a list of commit latencies in seconds."""
+    admission, limits = AdmissionLimit(Settings()), []
+    for index, latencies in enumerate(windows):
+        for latency in latencies:
+            admission.record_commit(latency)
+        limits.append(admission.compute_limit(index * 0.11, open_count))
+    return limits
 
 
-def run_write(scenario, sql):
-    transaction = scenario.submit_transaction("a", SqlAction(sql))
-    scenario.wait_for_status(transaction)
-    return transaction.replies[-1].outcome
+def test_standing_queue_shrinks_the_limit_until_it_drains():
+    limits = list_limits([[0.02]] + [[0.6] * 20] * 5 + [[0.02]] * 40)
+
+    assert limits[:2] == [MAX_LIMIT, MAX_LIMIT]
+    assert 200 > limits[2] > limits[5]
+    assert limits[-1] == MAX_LIMIT
 
 
-def submit_writes(scenario, row_ids):
-    return [scenario.submit_transaction("a", SqlAction(INSERT.format(row_id))) for row_id in row_ids]
+def test_slow_writes_beside_fast_ones_are_not_overload():
+    assert set(list_limits([[0.02, 3.0, 3.0]] * 20)) == {MAX_LIMIT}
 
 
-@pytest.fixture
-def scenario():
-    """Member a has as many open writes as the limit of b, which does not vote on them."""
-    scenario = create_rule_scenario(
-        a=(SCHEMA, SHARE, OTHER_SHARE), b=(SCHEMA, SHARE), c=(SCHEMA, OTHER_SHARE)
-    )
-    assert run_write(scenario, INSERT.format(100)).status is Status.COMMITTED
-    scenario.hold_messages(Vote, sender="b")
-    send_limit(scenario, LIMIT)
-    submit_writes(scenario, range(1, LIMIT + 1))
-    scenario.run_for(0.05)
-    return scenario
+def test_few_consecutive_slow_writes_are_not_overload():
+    assert set(list_limits(([[0.02]] + [[3.0]] * 4) * 10)) == {MAX_LIMIT}
 
 
-@pytest.fixture
-def trials(scenario, monkeypatch):
-    """A list with an element for each further evaluation."""
-    owners, start_evaluation = [], TrialRunner.start_evaluation
-    monkeypatch.setattr(
-        TrialRunner,
-        "start_evaluation",
-        lambda *arguments, **keywords: (
-            owners.append(arguments[1]),
-            start_evaluation(*arguments, **keywords),
-        ),
-    )
-    return owners
+def test_standing_queue_shrinks_the_limit_at_a_low_rate():
+    assert list_limits([[0.02]] + [[0.6]] * 10)[-1] < 200
 
 
-@pytest.mark.parametrize("sql", [INSERT.format(50), "INSERT INTO entry SELECT 50, 0"], ids=["known", "new"])
-def test_write_beyond_the_limit_is_refused(scenario, sql):
-    error = run_write(scenario, sql).error
-
-    assert (error.code, error.peer) == ("queue_full", "b")
-    scenario.heal_and_check()
-    assert scenario.select_rows("a", "SELECT id FROM entry WHERE id = 50") == []
+def test_backlog_of_a_stall_is_not_overload():
+    assert set(list_limits([[0.02]] + [[1.0 - 0.1 * index] * 20 for index in range(9)])) == {MAX_LIMIT}
 
 
-def test_most_writes_of_a_burst_are_refused_before_their_trial(scenario, trials):
-    writes = submit_writes(scenario, range(200, 400))
-    scenario.run_for(0.05)
-
-    assert {write.status for write in writes} == {Status.OVERLOADED}
-    assert sum(len(owner.transactions) for owner in trials) <= len(writes) / 8
+def test_long_round_trip_is_not_overload():
+    assert set(list_limits([[0.9]] * 20)) == {MAX_LIMIT}
 
 
-@pytest.mark.parametrize("sql", ["INSERT INTO memo VALUES (1)", INSERT.format(0)], ids=["new", "was shared"])
-def test_local_write_exceeds_the_limit(scenario, sql):
-    assert run_write(scenario, sql).status is Status.COMMITTED
+def test_limit_grows_while_pending_writes_occupy_all_of_it():
+    limits = list_limits([[0.02]] + [[0.6] * 20] * 30 + [[]] * 10)
+
+    assert limits[-1] == limits[30] + 10
 
 
-def test_writes_for_an_idle_member_commit_during_a_burst(scenario):
-    assert run_write(scenario, INSERT.format(-1)).status is Status.COMMITTED
+def test_delay_from_a_saturated_machine_does_not_refuse_a_few_clients():
+    """The latency does not fall with the limit, so the refusals gain nothing."""
+    client_count = 16
+    limits = list_limits([[0.02]] + [[0.6] * client_count] * 50, open_count=client_count)
 
-    writes = submit_writes(scenario, [sign * row_id for row_id in range(200, 300) for sign in (1, -1)])
-
-    assert {scenario.wait_for_status(write) for write in writes[::2]} == {Status.OVERLOADED}
-    assert {scenario.wait_for_status(write) for write in writes[1::2]} == {Status.COMMITTED}
-
-
-def test_local_write_survives_a_burst_if_its_template_has_been_local(scenario):
-    assert run_write(scenario, INSERT.format(0)).status is Status.COMMITTED
-    assert run_write(scenario, "DELETE FROM entry WHERE id = 0").status is Status.COMMITTED
-    submit_writes(scenario, range(200, 300))
-
-    assert run_write(scenario, INSERT.format(0)).status is Status.COMMITTED
+    assert limits[-1] >= client_count
 
 
-@pytest.mark.xfail(strict=True, reason="beyond the probes, the recent routes of the template decide")
-def test_first_local_write_of_a_shared_template_survives_a_burst(scenario):
-    submit_writes(scenario, range(200, 300))
+def test_limit_without_commits_grows_again_one_timeout_after_the_last():
+    admission = AdmissionLimit(Settings())
+    admission.record_commit(0.02)
+    for now in (0.0, 1.0, 2.0):
+        admission.compute_limit(now, 21)
 
-    assert run_write(scenario, INSERT.format(0)).status is Status.COMMITTED
+    admission.record_timeout(0.5, 2.5, 21)
 
-
-def run_session(scenario, row_id):
-    transaction = scenario.clients.create_transaction("a", [SqlAction(INSERT.format(row_id))])
-    scenario.clients.start_session(transaction, None, 0.001)
-    scenario.wait_until(lambda: transaction.replies)
-    return transaction.replies[-1].outcome
+    assert [admission.compute_limit(now, 20) for now in (3.0, 4.0, 5.0)] == [20, 20, 21]
 
 
-@pytest.mark.parametrize(("row_id", "expected_code"), [(0, None), (50, "queue_full")])
-def test_only_a_shared_session_is_refused(scenario, row_id, expected_code):
-    error = run_session(scenario, row_id).error
+def test_timeout_lowers_the_limit_only_if_no_write_committed_in_time_meanwhile():
+    admission = AdmissionLimit(Settings())
+    admission.record_commit(0.02)
+    admission.compute_limit(1.0, 200)
 
-    assert (error and error.code) == expected_code
-
-
-def test_session_is_refused_at_its_first_write(scenario):
-    assert run_session(scenario, 50).error.code == "queue_full"
-    submit_writes(scenario, range(200, 300))
-    statement, outcomes = SqlAction(INSERT.format(51)).build_statement(0), []
-
-    scenario.nodes["a"].call_node(
-        lambda node, now: node.execute_in_session(node.begin_session(now), statement, outcomes.append, now)
-    )
-
-    scenario.wait_until(lambda: outcomes)
-    assert outcomes[0].error.code == "queue_full"
-
-
-def test_lowest_limit_of_a_members_processes_holds_until_it_ends(scenario):
-    send_limit(scenario, 100, process_index=1)
-    assert run_write(scenario, INSERT.format(50)).error.code == "queue_full"
-
-    send_limit(scenario, 0)
-    [write] = submit_writes(scenario, [51])
-    scenario.heal_and_check()
-
-    assert write.status is Status.COMMITTED
-
-
-def test_limit_expires(scenario):
-    scenario.run_for(LIMIT_LIFETIME_SECONDS)
-    [write] = submit_writes(scenario, [50])
-    scenario.heal_and_check()
-
-    assert write.status is Status.COMMITTED
-
-
-def test_local_write_does_not_time_out_behind_shared_writes():
-    scenario = create_rule_scenario(
-        Settings(max_active_transactions=2, max_queue_delay_ms=100), **dict.fromkeys("ab", (SCHEMA, SHARE))
-    )
-    scenario.hold_messages(Vote, sender="b")
-    shared_writes = submit_writes(scenario, (1, 2, 3))
-    scenario.run_for(0.01)
-
-    assert run_write(scenario, "INSERT INTO memo VALUES (1)").status is Status.COMMITTED
-    assert [write.replies[-1].outcome.error.code for write in shared_writes if write.replies] == [
-        "queue_timeout"
-    ]
+    admission.record_timeout(0.9, 1.5, 200)
+    assert admission.compute_limit(1.5, 199) == MAX_LIMIT
+    admission.record_timeout(1.1, 1.55, 199)
+    assert admission.compute_limit(1.55, 198) == 198

@@ -6,11 +6,12 @@ import pytest
 
 from dejima.config.model import Settings, Share
 from dejima.model.transactions import Status
-from dejima.protocol.contention.batch_size import BatchSizeLimit
 from dejima.protocol.messages import ChunkRequest
+from dejima.protocol.transactions.admission import BatchSizeLimit
 from dejima.verification.simulation.actions import UpdateItem, UpdatePair
 from dejima.verification.simulation.schema import STATE_QUERY, build_alliance, open_databases
 from tests.protocol.scenarios import Scenario, SqlAction, create_rule_scenario
+from tests.protocol.test_admission import list_limits
 from tests.protocol.test_hints import generate_cyclic_layout
 from tests.protocol.test_known_availability import restart_witness_during_a_decision
 
@@ -35,6 +36,14 @@ def test_silent_participant_of_a_large_transaction_is_detected_in_the_usual_time
     scenario.run_for(3 * Settings().unreachable_timeout_ms / 1000)
 
     assert (write.open_request_count, write.status) == (0, Status.UNAVAILABLE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a delay over 1.75 s always counts as a queue")
+def test_external_delay_of_seconds_does_not_refuse_a_few_clients():
+    client_count = 16
+    limits = list_limits([[0.02]] + [[2.5] * client_count] * 100, open_count=client_count)
+
+    assert limits[-1] >= client_count
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each key of a contended batch becomes hot")

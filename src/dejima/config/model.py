@@ -72,7 +72,7 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     """A node that answers no ping for this long is unreachable."""
     seal_timeout_ms: int = 120
     """A participant seals an attempt whose coordinator answers no ping for at least this long."""
-    max_active_transactions: int = 1024
+    max_active_transactions: int = 256
     """Shared writes that one origin runs at once."""
     max_queued_transactions: int = 2048
     max_queue_delay_ms: int = 500

@@ -164,7 +164,6 @@ class PeerAssembly(AttemptHost):
         self._assemble_roles(random, large_trials, transactions.by_ticket, tracker, None)
         hot_keys, participant, coordinator = self._hot_keys, self._participant, self._coordinator
         self._resolver.participant = participant
-        self._backlog.unapplied_commits = apply_queue.queue
         retries = RetryTable(roster, clock, outbox, detector, locks, transactions, delivery)
         coalescer = Coalescer(
             roster, clock, outbox, estimator, locks, hot_keys, transactions, retries, coordinator, delivery
@@ -352,7 +351,6 @@ class PeerAssembly(AttemptHost):
             messages.Finished: self._attempts.handle_finished,
             messages.Query: self._coordinator.handle_query,
             messages.Stalled: self._resolver.handle_stalled,
-            messages.AdmissionLimit: self._transactions.admission.handle_limit,
             messages.TurnRequest: self._turns.handle_request,
             messages.TurnEnd: self._turns.handle_end,
             messages.TurnGrant: self._router.handle_grant,

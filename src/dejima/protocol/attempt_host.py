@@ -18,7 +18,6 @@ from dejima.protocol.attempts.steps import StepBuilder
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.transfer import DeltaTransfer
 from dejima.protocol.attempts.trials import AttemptTrials, RemoteSequencer
-from dejima.protocol.backlog import BacklogMonitor
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.consensus import Proposer
 from dejima.protocol.consensus.delivery import Delivery
@@ -124,9 +123,8 @@ class AttemptHost:
             Stager(clock, self._jobs, runner),
             Propagator(roster, outbox, random, groups, steps, trials, self._transfer, round_grants),
         )
-        self._backlog = BacklogMonitor(roster, clock, outbox, runner, attempts)
         self._participant = Participant(
-            roster, clock, outbox, detector, links, fencing, groups, order, attempts, executor, self._backlog
+            roster, clock, outbox, detector, links, fencing, groups, order, attempts, executor
         )
         self._coordinator = Coordinator(
             roster,

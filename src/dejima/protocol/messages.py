@@ -292,15 +292,6 @@ class Pong(_Message, tag=14):
     has_database_problem: bool = False
 
 
-class AdmissionLimit(_Message, tag=29):
-    """The sender is overloaded: keep at most `limit` of your clients' writes open in groups with it."""
-
-    process_index: int
-    """Each of the sender's processes has its own limit, and the lowest holds."""
-    limit: int
-    """0 ends it."""
-
-
 class Stalled(_Message, tag=15):
     """Answers a query: the coordinator cannot obtain the decision, so the receiver should seal."""
 
@@ -545,7 +536,6 @@ Message = (
     | Floor
     | Ping
     | Pong
-    | AdmissionLimit
     | Stalled
     | Recheck
     | TurnRequest

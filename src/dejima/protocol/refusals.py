@@ -39,10 +39,6 @@ def create_suspension_refusal(member: str, subject: str = "the write") -> Refusa
     return Refusal(Status.UNAVAILABLE, "member_suspended", message, member)
 
 
-def create_overload_refusal(peer: str) -> Refusal:
-    return Refusal(Status.OVERLOADED, "queue_full", f"peer {peer} gets more writes than it can run", peer)
-
-
 def create_conflict_refusal(peer: str) -> Refusal:
     message = "the transaction lost a conflict with another one; run it again"
     return Refusal(Status.OVERLOADED, "conflict", message, peer)

@@ -76,9 +76,6 @@ class TrialRunner:
         self.concurrent_job_count = 1
         """This many jobs start without waiting for a running one."""
         self.on_partitions_changed: Callable[[], None] = lambda: None
-        self.completed_count = 0
-        """Of all trials."""
-        self._running_count = 0
         self._tasks: dict[LockOwner, _Task] = {}
         self.runnable: list[_Task] = []
         self._deferred: dict[Wait, list[_Task]] = {Wait.POLL: [], Wait.TICK: []}
@@ -142,10 +139,6 @@ class TrialRunner:
         self._alarm.time = self._get_start_time() if self.runnable else math.inf
         if self._deferred[Wait.POLL]:
             self._end_waits(Wait.POLL)
-
-    def count_backlog(self) -> int:
-        """Count the evaluations that wait for the database or run in it."""
-        return len(self.runnable) + self._running_count
 
     def has_jobs(self) -> bool:
         return bool(self._job_start_times)
@@ -218,7 +211,6 @@ class TrialRunner:
 
     def _submit_job(self, job: RunTrials | CaptureStep | RunLargeStep, tasks: list[_Task]) -> None:
         self._job_start_times.append(self._clock.now)
-        self._running_count += len(tasks)
         for task in tasks:
             if task.owner.trace:
                 task.owner.trace.enter_phase("trial")
@@ -229,8 +221,6 @@ class TrialRunner:
         self, tasks: list[_Task], start_time: float, position: int, result: list[Trial] | Trial
     ) -> None:
         self._job_start_times.remove(start_time)
-        self._running_count -= len(tasks)
-        self.completed_count += len(tasks)
         for task, trial in zip(tasks, result if isinstance(result, list) else [result], strict=True):
             if trial.snapshot_position < position:
                 trial.snapshot_position = position

@@ -51,6 +51,9 @@ class Leads:
         self._slow_ratio += (step_mask.bit_count() / max(len(transactions), 1) - self._slow_ratio) / 64
         if step_mask and self._slow_ratio < _MAX_STRAGGLER_RATIO:
             self.straggler_time = self._clock.now
+        if links.own_round_trip_ms or (step_mask and not links.slow_links.keys().isdisjoint(attempt.votes)):
+            for transaction in transactions.values():
+                transaction.needs_slow_link = True
 
     def _announce_floor(self, attempt: CoordinatorState, timestamp: int, voters: Iterable[str]) -> None:
         """Spare `voters` the wait that precedes a request for the floor."""

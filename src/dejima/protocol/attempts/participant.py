@@ -10,7 +10,6 @@ from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.attempts.writers import WriterCheck
-from dejima.protocol.backlog import BacklogMonitor
 from dejima.protocol.clock import Clock, get_size_allowance
 from dejima.protocol.consensus.fencing import BootState
 from dejima.protocol.identifiers import BOOT_SHIFT
@@ -21,7 +20,6 @@ from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.writes import collect_missed_keys
 from dejima.protocol.messages import (
-    COALESCED_BATCH,
     Batch,
     Blocking,
     Delta,
@@ -35,7 +33,7 @@ from dejima.protocol.messages import (
     Wound,
 )
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.refusals import create_overload_refusal, create_unreachable_refusal, remove_detail
+from dejima.protocol.refusals import create_unreachable_refusal, remove_detail
 from dejima.protocol.sequencer.locks import find_queue_head
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.transaction import Transaction
@@ -66,7 +64,6 @@ class Participant:
     _order: TimestampOrder
     _attempts: AttemptTable
     _executor: Executor
-    _backlog: BacklogMonitor
 
     def __post_init__(self) -> None:
         self.refusal: Refusal | None = None
@@ -108,10 +105,6 @@ class Participant:
             if seconds := self._links.slow_links.get(header.coordinator):
                 header.round_trip_ms = max(header.round_trip_ms, round(seconds * 1000))
             participation, refusal = self.join_attempt(header, {}), self.refusal or refusal
-            # Only neighbors get this peer's limit. A queue's batch is too costly to repeat.
-            is_excess = sender != header.coordinator and self._backlog.is_full()
-            if is_excess and header.batch in (None, COALESCED_BATCH):
-                refusal = refusal or create_overload_refusal(self._roster.name)
             if header.may_transfer and sender == header.coordinator and not delta.ancestors:
                 tables = (decode_version(each).table for each in delta.steps.get(0, ()))
                 definition = self._groups.records[delta.group].definition

@@ -35,7 +35,6 @@ class AttemptTable(ABC):
     def __post_init__(self) -> None:
         self.participations: dict[AttemptId, ParticipantState] = {}
         """From the first delta until the attempt is discarded, or applied and synced."""
-        self.added_count = 0
         self.finished: RecentMap[AttemptId, bool] = RecentMap(4096)
         """Saves running a late delta of a finished attempt, which its coordinator would only discard."""
         self.pending_voters: dict[ParticipantState, None] = {}
@@ -49,7 +48,6 @@ class AttemptTable(ABC):
 
     def add_attempt(self, participation: ParticipantState) -> None:
         self.participations[participation.attempt_id] = participation
-        self.added_count += 1
         if participation.phase is not Phase.RECOVERED:
             participation.trace = self.tracer.start_trace(participation.header)
         if (batch := participation.header.batch) is not None and batch.host:

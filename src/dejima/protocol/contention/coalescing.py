@@ -17,7 +17,6 @@ from dejima.protocol.attempts.coordinator_state import (
     Conflict,
     CoordinatorPhase,
     CoordinatorState,
-    Failed,
     Interrupted,
 )
 from dejima.protocol.clock import Clock
@@ -68,7 +67,7 @@ class Coalescer(BatchPolicy):
         is_suspended = self._clock.now < max(
             self._suspended_until, self._coordinator.leads.straggler_time + 2 * _SUSPENSION_SECONDS
         )
-        candidates: dict[tuple[bool, bool, int], list[Transaction]] = {}
+        candidates: dict[tuple[bool, int], list[Transaction]] = {}
         remainder = []
         for transaction in transactions:
             is_shared = self._transactions.shared_templates.get(transaction.get_template())
@@ -77,11 +76,8 @@ class Coalescer(BatchPolicy):
             if is_excluded or self._is_likely_blocked(transaction):
                 remainder.append(transaction)
             else:
-                # The refusal of a new step aborts its batch, which must not happen to an admitted one again.
-                is_admitted = transaction in self._transactions.admission.routes
-                key = (bool(is_shared), is_admitted, transaction.max_step_count)
-                candidates.setdefault(key, []).append(transaction)
-        for (_, _, max_count), group in candidates.items():
+                candidates.setdefault((bool(is_shared), transaction.max_step_count), []).append(transaction)
+        for (_, max_count), group in candidates.items():
             for start in range(0, len(group), max_count):
                 steps = group[start : start + max_count]
                 if len(steps) < MIN_COALESCED_COUNT:
@@ -99,19 +95,12 @@ class Coalescer(BatchPolicy):
         self._excluded_until.put(transaction.get_template(), self._clock.now + _SUSPENSION_SECONDS)
 
     def check_trial(self, attempt: CoordinatorState, trial: Trial) -> AbortReason | None:
-        """Abort if one write would make another wait for a lock, a turn or other peers, or is refused."""
+        """Abort if one write would make another wait for a lock, a turn or other peers."""
         is_mixed = len({bool(result.changes) for result in trial.steps if not result.refusal}) > 1
         is_contended = self._hot_keys.find_host(trial.locks) or self._locks.has_conflict(
             trial.locks, attempt.participation
         )
-        if is_mixed or is_contended:
-            return Conflict()
-        refusals = {
-            index: refusal
-            for index, transaction in attempt.participation.transactions.items()
-            if (refusal := self._transactions.admission.admit_result(transaction, trial.steps[index]))
-        }
-        return Failed(refusals[min(refusals)], tuple(refusals)) if refusals else None
+        return Conflict() if is_mixed or is_contended else None
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
         committed = self._delivery.unconfirmed[attempt.participation.header.number]

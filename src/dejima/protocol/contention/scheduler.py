@@ -59,11 +59,13 @@ class Scheduler(BatchPolicy):
             return
         alarm.time = math.inf
         runnable, capacity = self._transactions.runnable, self._get_capacity()
-        late_writes = self._transactions.late_writes
+        excess_writes = self._transactions.excess_writes
         if capacity < len(runnable):
             # Interactive transactions hold locks that others may wait for, and local ones wait for no member.
             for transaction in [
-                entry for entry in runnable if entry.session or entry.is_likely_local or entry in late_writes
+                entry
+                for entry in runnable
+                if entry.session or entry.is_likely_local or entry in excess_writes
             ]:
                 runnable.remove(transaction)
                 runnable.appendleft(transaction)
@@ -78,13 +80,10 @@ class Scheduler(BatchPolicy):
             elif not transaction.waiters:
                 message = "the write was aborted after its timeout"
                 self._transactions.refuse_overloaded(transaction, "timeout", message)
-            elif transaction in late_writes:
+            elif transaction in excess_writes:
                 self._start_attempt(transaction)
             elif self._hot_keys.hosts and (host := self._predict_host(transaction)):
-                if refusal := self._transactions.admission.admit_without_trial(transaction):
-                    self._transactions.refuse_transaction(transaction, refusal)
-                else:
-                    self._transactions.contended.append((transaction, host))
+                self._transactions.contended.append((transaction, host))
             else:
                 transactions.append(transaction)
         if len(transactions) >= MIN_COALESCED_COUNT:
@@ -99,12 +98,10 @@ class Scheduler(BatchPolicy):
         attempt.may_yield = not (transaction.session or transaction.has_yielded)
 
     def check_trial(self, attempt: CoordinatorState, trial: Trial) -> AbortReason | None:
-        """Refuse a shared write that is late or beyond a member's limit. Queue one that needs a hot key."""
+        """Refuse a write to a busy group beyond the admission limit, and queue one that needs a hot key."""
         transaction, result = attempt.participation.transactions[0], trial.steps[0]
-        late_refusal = self._transactions.late_writes.pop(transaction, None)
-        if late_refusal and result.changes:
-            return Failed(late_refusal)
-        if refusal := self._transactions.admission.admit_result(transaction, result):
+        refusal = self._transactions.excess_writes.pop(transaction, None)
+        if refusal and result.changes and self._transactions.has_open_write(result.changes.keys()):
             return Failed(refusal)
         if not self._hot_keys.hosts:
             return None

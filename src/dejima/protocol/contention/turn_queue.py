@@ -20,13 +20,13 @@ from dejima.protocol.attempts.coordinator_state import (
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.fencing import Fencing
-from dejima.protocol.contention.batch_size import MAX_BATCH_SECONDS, BatchSizeLimit
 from dejima.protocol.contention.hot_keys import HotKeys
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Batch, TurnEnd, TurnGrant, TurnRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.ordering import TimestampOrder
+from dejima.protocol.transactions.admission import MAX_BATCH_SECONDS, BatchSizeLimit
 from dejima.protocol.transactions.retries import RetryTable
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction, sort_steps

@@ -1,184 +1,141 @@
-"""Keeps an origin's open writes within the limits that overloaded members have sent it.
-
-A write's *route* is the set of this peer's groups that it changes. It counts for each member of those, and
-so for this peer too. Only a trial shows the route, so a refusal before it relies on the recent routes of the
-write's template.
-"""
+"""Limits an origin's open writes, and the size of its batches, so that no standing queue forms."""
 
 import math
-from collections import Counter
+from collections import deque
 
-from dejima.engine.interface import StepResult
-from dejima.model.changes import WRITE, LockSet
-from dejima.model.transactions import Refusal
-from dejima.protocol.backlog import LIMIT_LIFETIME_SECONDS
-from dejima.protocol.clock import Clock
-from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import AdmissionLimit
-from dejima.protocol.recent import RecentMap
-from dejima.protocol.refusals import create_overload_refusal
-from dejima.protocol.transactions.transaction import Transaction
+from dejima.config.model import Settings
 
-Route = tuple[str, ...]
-"""Empty for a local write."""
-
-_EARLY_FRACTION = 0.8
-"""Of a limit. Writes beyond it get no trial, so that few are refused after theirs."""
-_SESSION_FRACTION = 0.4
-"""For interactive transactions. A pool's next one arrives just as its last one ends, and would take all."""
-_ROUTE_MEMORY_SECONDS = 30.0
-_PROBES_PER_SECOND = 20
-_MAX_PROBE_COUNT = 16
-"""A probe is the trial of a write that will probably be refused. It finds the new routes of a template."""
-
-
-def compute_session_template(locks: LockSet) -> int | None:
-    """Return the template of an interactive transaction whose first write needs `locks`, if they write."""
-    names = frozenset([key[0] for key, mode in locks.items() if mode & WRITE])
-    return hash(names) if names else None
+_WINDOW_SECONDS = 0.1
+_MAX_WINDOW_SECONDS = 0.5
+_MIN_SAMPLE_COUNT = 16
+"""A window with fewer commits is extended, because a few writes may all need one slow member."""
+_DRAINING_FACTOR = 0.95
+"""A latency that falls faster from window to window is the backlog of a stall, which ends by itself."""
+_IDLE_SECONDS = 1.0
+MAX_BATCH_SECONDS = 0.6
+_MIN_STEP_COUNT = 32
+_MIN_LIMIT = 8
+_DECREASE_FACTOR = 0.85
+_INCREASE_FACTOR = 1.1
+_BASE_DRIFT_SECONDS = 0.0002
+"""Per window. It lets the base latency follow a network that has become slower."""
+_DRAIN_SECONDS = 2.0
+"""A delay that outlasts this time at `_MIN_LIMIT` is external: this peer's writes do not cause it."""
+_JITTER_FACTOR = 1.5
+_MAX_EXTERNAL_DELAY_SECONDS = 1.5
+"""The delay may be the queue of other origins, which would otherwise raise each other's targets for ever."""
+_EXTERNAL_DELAY_MEMORY_SECONDS = 5.0
+_MAX_GROWTH_PAUSE_SECONDS = 5.0
 
 
-class Admission:
-    def __init__(self, roster: Roster, clock: Clock) -> None:
-        self._roster = roster
-        self._clock = clock
-        self.routes: dict[Transaction, Route] = {}
-        """Of the open writes that are admitted for good."""
-        self._route_counts: Counter[Route] = Counter()
-        self._session_counts: Counter[Route] = Counter()
-        self._untried: set[Transaction] = set()
-        """The open writes without a route, if each of their likely ones has a limit."""
-        self._route_times: RecentMap[int, dict[Route, float]] = RecentMap(512)
-        """By template, when a write last took each route."""
-        self._received: dict[tuple[str, int], tuple[int, float]] = {}
-        """By member and process index, each limit and when it expires."""
-        self._limits: dict[str, int] = {}
-        """The lowest of each member. It is valid until `_expiry_time`."""
-        self._expiry_time = math.inf
-        self._probe_time = -math.inf
+class AdmissionLimit:
+    """The queue may be at any member, so the signal is latency.
 
-    def handle_limit(self, sender: str, message: AdmissionLimit) -> None:
-        lifetime_seconds = LIMIT_LIFETIME_SECONDS if message.limit else 0.0
-        self._received[sender, message.process_index] = message.limit, self._clock.now + lifetime_seconds
-        self._update_limits()
+    A fault delays some writes, but overload delays all. So the limit shrinks only while the fastest commit
+    of consecutive windows has waited for half of `max_queue_delay_ms`, or while writes time out instead.
+    """
 
-    def list_routes(self, template: int) -> list[Route]:
-        """Return the recent routes of `template`, or nothing unless its writes were all shared."""
-        min_time = self._clock.now - _ROUTE_MEMORY_SECONDS
-        routes = [route for route, time in (self._route_times.get(template) or {}).items() if time > min_time]
-        return routes if all(routes) else []
+    def __init__(self, settings: Settings) -> None:
+        self._max_limit = settings.max_queued_transactions
+        self._target_delay_seconds = settings.max_queue_delay_ms / 2000
+        self._limit = float(self._max_limit)
+        self._base_seconds = math.inf
+        self._fastest_seconds = math.inf
+        self._window_start = self._arrival_time = -math.inf
+        self._sample_count = self._queued_commit_count = 0
+        self._previous_seconds = 0.0
+        self._external_delay_seconds = self._min_limit_seconds = 0.0
+        self._delayed_window_time = self._timely_window_time = -math.inf
+        self._growth_time = -math.inf
+        """From then on, windows without a commit raise the limit, which pending writes may occupy."""
 
-    def check_session(self, template: int) -> Refusal | None:
-        """Return the refusal of an interactive transaction that is about to lock its first written row."""
-        if not self._has_limits():
-            return None
-        return self._check_free_counts(
-            self._compute_free_counts(template, self._session_counts, _SESSION_FRACTION), 0
-        ) or self._check_free_counts(
-            self._compute_free_counts(template, self._route_counts, _EARLY_FRACTION), len(self._untried)
+    def record_commit(self, latency_seconds: float) -> None:
+        self._sample_count += 1
+        if latency_seconds < self._fastest_seconds:
+            self._fastest_seconds = latency_seconds
+
+    def record_queued_commit(self) -> None:
+        """The latency of a contention queue is no sample, but its timeouts can lower the limit."""
+        self._queued_commit_count += 1
+
+    def record_timeout(self, start_time: float, now: float, open_count: int) -> None:
+        """Admit no write in place of this one, unless another has committed in time since `start_time`."""
+        if self._is_late(now - start_time) and self._timely_window_time < start_time:
+            self._growth_time = now + min(now - start_time, _MAX_GROWTH_PAUSE_SECONDS)
+            if open_count > _MIN_LIMIT:
+                self._limit = min(self._limit, open_count - 1)
+
+    def record_slow_link(self) -> None:
+        """A write has committed over a slow link, which keeps more writes open without any queue."""
+        self._limit = min(self._limit + 1, self._max_limit)
+
+    def compute_limit(self, now: float, open_count: int) -> int:
+        if now - self._arrival_time > _IDLE_SECONDS:
+            self._limit, self._previous_seconds = self._max_limit, 0.0
+        self._arrival_time = now
+        is_uncertain = 0 < self._sample_count < _MIN_SAMPLE_COUNT and self._is_late(self._fastest_seconds)
+        if now - self._window_start >= (_MAX_WINDOW_SECONDS if is_uncertain else _WINDOW_SECONDS):
+            self._close_window(now, open_count)
+        return int(self._limit)
+
+    def _is_late(self, latency_seconds: float) -> bool:
+        return (
+            latency_seconds > self._base_seconds + self._external_delay_seconds + self._target_delay_seconds
         )
 
-    def admit_to_trial(self, transaction: Transaction) -> Refusal | None:
-        """Return the refusal of a new write. An interactive one has already passed `check_session`."""
-        if not self._has_limits() or transaction.session is not None:
-            return None
-        free_counts = self._compute_free_counts(
-            transaction.get_template(), self._route_counts, _EARLY_FRACTION
+    def _close_window(self, now: float, open_count: int) -> None:
+        fastest_seconds, self._fastest_seconds = self._fastest_seconds, math.inf
+        window_seconds = min(now - self._window_start, _MAX_WINDOW_SECONDS)
+        self._window_start, self._sample_count = now, 0
+        queued_count, self._queued_commit_count = self._queued_commit_count, 0
+        if fastest_seconds == math.inf:
+            if now >= self._growth_time:
+                self._limit = min(self._limit + 1 + queued_count, self._max_limit)
+            return
+        self._base_seconds = min(self._base_seconds + _BASE_DRIFT_SECONDS, fastest_seconds)
+        self._update_external_delay(now, window_seconds, fastest_seconds)
+        is_draining = fastest_seconds < _DRAINING_FACTOR * self._previous_seconds
+        if not self._is_late(fastest_seconds):
+            self._limit = self._limit * _INCREASE_FACTOR + 1
+            self._timely_window_time = now
+        elif self._is_late(self._previous_seconds) and not is_draining:
+            self._limit = max(min(self._limit, open_count) * _DECREASE_FACTOR, _MIN_LIMIT)
+        self._limit, self._previous_seconds = min(self._limit, self._max_limit), fastest_seconds
+
+    def _update_external_delay(self, now: float, window_seconds: float, fastest_seconds: float) -> None:
+        """A slow disk or a saturated machine delays each write at any load, so refusals gain nothing."""
+        if now > self._delayed_window_time + _EXTERNAL_DELAY_MEMORY_SECONDS:
+            self._external_delay_seconds = self._min_limit_seconds = 0.0
+        if (delay_seconds := fastest_seconds - self._base_seconds) > self._target_delay_seconds:
+            self._delayed_window_time = now
+        if self._limit >= 4 * _MIN_LIMIT:
+            self._min_limit_seconds = 0.0
+        # Each window without a commit has raised the limit by one.
+        elif self._limit < 2 * _MIN_LIMIT and self._is_late(fastest_seconds):
+            self._min_limit_seconds += window_seconds
+            if self._min_limit_seconds >= _DRAIN_SECONDS:
+                self._external_delay_seconds = min(
+                    _JITTER_FACTOR * delay_seconds, _MAX_EXTERNAL_DELAY_SECONDS
+                )
+                self._min_limit_seconds = 0.0
+
+
+class BatchSizeLimit:
+    """Keeps a batch below `MAX_BATCH_SECONDS`, and within twice a size that has been measured."""
+
+    def __init__(self, max_step_count: int) -> None:
+        self.step_count = _MIN_STEP_COUNT
+        self._max_step_count = max_step_count
+        self._samples = deque([max_step_count], maxlen=2)
+        """One slow batch may be a stall, so the better of the last two counts."""
+
+    def record_batch(self, step_count: int, seconds: float) -> None:
+        is_slow = seconds > MAX_BATCH_SECONDS
+        self._samples.append(
+            int(step_count * MAX_BATCH_SECONDS / seconds) if is_slow else self._max_step_count
         )
-        refusal = self._check_free_counts(free_counts, len(self._untried))
-        if free_counts and refusal is None:
-            self._untried.add(transaction)
-        return refusal
+        self.step_count = min(self.compute_capacity(), max(self.step_count, 2 * step_count))
 
-    def admit_result(self, transaction: Transaction, result: StepResult) -> Refusal | None:
-        """Return the refusal of a write whose trial has `result`. One without an effect has no route."""
-        if transaction in self.routes or not (result.changes or result.operations or result.chunks):
-            return None
-        return self._admit_to_route(transaction, tuple(sorted(result.changes)))
-
-    def admit_without_trial(self, transaction: Transaction) -> Refusal | None:
-        """Like `admit_result`, for a write that enters a contention queue because of its template."""
-        times = self._route_times.get(transaction.get_template())
-        if transaction in self.routes or not times:
-            return None
-        return self._admit_to_route(transaction, max(times, key=times.__getitem__))
-
-    def release_write(self, transaction: Transaction) -> None:
-        self._untried.discard(transaction)
-        if route := self.routes.pop(transaction, None):
-            self._count_write(transaction, route, -1)
-
-    def _admit_to_route(self, transaction: Transaction, route: Route) -> Refusal | None:
-        self._untried.discard(transaction)
-        for template in (transaction.get_template(), transaction.session_template):
-            if template is not None:
-                times = self._route_times.get(template) or {}
-                times[route] = self._clock.now
-                self._route_times.put(template, times)
-        if route:
-            if (
-                self._has_limits()
-                and (entry := self._find_fullest_member(route, self._route_counts, 1.0))
-                and entry[0] <= 0
-            ):
-                return create_overload_refusal(entry[1])
-            self._count_write(transaction, route, 1)
-        self.routes[transaction] = route
-        return None
-
-    def _count_write(self, transaction: Transaction, route: Route, increment: int) -> None:
-        for counts in (self._route_counts, self._session_counts)[: 1 + (transaction.session is not None)]:
-            counts[route] += increment
-            if not counts[route]:
-                del counts[route]
-
-    def _has_limits(self) -> bool:
-        if self._clock.now >= self._expiry_time:
-            self._update_limits()
-        return bool(self._limits)
-
-    def _update_limits(self) -> None:
-        self._received = {key: entry for key, entry in self._received.items() if entry[1] > self._clock.now}
-        self._expiry_time = min((time for _, time in self._received.values()), default=math.inf)
-        self._limits = {}
-        for (member, _), (limit, _) in self._received.items():
-            self._limits[member] = min(limit, self._limits.get(member, limit))
-
-    def _has_member(self, route: Route, member: str) -> bool:
-        groups = self._roster.alliance.groups
-        return any(name in groups and member in groups[name].members for name in route)
-
-    def _find_fullest_member(
-        self, route: Route, counts: Counter[Route], fraction: float
-    ) -> tuple[float, str] | None:
-        """Return the fewest writes that fit into `fraction` of a limit on `route`, and whose limit it is."""
-        entries = [
-            (
-                fraction * limit
-                - sum(count for other, count in counts.items() if self._has_member(other, member)),
-                member,
-            )
-            for member, limit in self._limits.items()
-            if self._has_member(route, member)
-        ]
-        return min(entries, default=None)
-
-    def _compute_free_counts(
-        self, template: int, counts: Counter[Route], fraction: float
-    ) -> dict[str, float]:
-        """Return the fullest member of each route of `template`, or nothing if one has no limit."""
-        free_counts = {}
-        for route in self.list_routes(template):
-            if (entry := self._find_fullest_member(route, counts, fraction)) is None:
-                return {}
-            free_counts[entry[1]] = max(entry[0], 0.0)
-        return free_counts
-
-    def _check_free_counts(self, free_counts: dict[str, float], untried_count: int) -> Refusal | None:
-        if not free_counts or sum(free_counts.values()) > untried_count:
-            return None
-        probe_time = max(self._probe_time, self._clock.now - _MAX_PROBE_COUNT / _PROBES_PER_SECOND)
-        if probe_time + 1 / _PROBES_PER_SECOND > self._clock.now:
-            return create_overload_refusal(min(free_counts))
-        self._probe_time = probe_time + 1 / _PROBES_PER_SECOND
-        return None
+    def compute_capacity(self) -> int:
+        """Return how many steps are expected to fit into a batch."""
+        return max(*self._samples, _MIN_STEP_COUNT)

@@ -58,10 +58,6 @@ class ClientRequests:
                 partial(self._report_unreadable_key, transaction),
             )
 
-    def check_session(self, template: int) -> Refusal | None:
-        """See `Admission.check_session`."""
-        return self._transactions.admission.check_session(template)
-
     def _report_unreadable_key(self, transaction: Transaction) -> None:
         """The database may hold a commit of the key, so a refusal could be false."""
         self._release_session(transaction)

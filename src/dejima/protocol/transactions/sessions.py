@@ -19,7 +19,6 @@ from dejima.protocol.refusals import create_conflict_refusal
 from dejima.protocol.sequencer.history import CommitHistory
 from dejima.protocol.sequencer.locks import PEER_LOCK, LockOwner, LockTable, Rank
 from dejima.protocol.sequencer.ordering import TimestampOrder
-from dejima.protocol.transactions.admission import compute_session_template
 from dejima.protocol.transactions.clients import ClientRequests
 from dejima.protocol.transactions.conflict_ages import ConflictAges, LostAge
 from dejima.protocol.transactions.reservations import Reservation, Reservations
@@ -55,7 +54,6 @@ class Session(LockOwner):
         "request",
         "reservation",
         "statements",
-        "template",
         "uses_trials",
     )
 
@@ -68,8 +66,6 @@ class Session(LockOwner):
         self.inherited_age: LostAge | None = None
         self.reservation: Reservation | None = None
         """It requests at most one, so no session waits for a reservation while it holds another."""
-        self.template: int | None = None
-        """Set when its first write is admitted."""
         self.uses_trials = False
         self.statements: list[Statement] = []
         """Those that ran as trials."""
@@ -117,7 +113,7 @@ class Sessions:
     ) -> bool:
         session = self.open_sessions[session_id]
         session.request = self._create_request(reply, lock_timeout_seconds, locks, snapshot_position)
-        return self._admit_locks(session, locks) and self._try_locks(session)
+        return self._try_locks(session)
 
     def execute_statement(
         self, session_id: int, statement: Statement, reply: ReplyCallback, lock_timeout_seconds: float | None
@@ -161,7 +157,6 @@ class Sessions:
         transaction.session, transaction.session_locks = session, session.held_locks
         if captured.connection_id is not None or len(captured.operations) > self._roster.max_inline_rows:
             transaction.may_queue, transaction.max_step_count = False, 1
-        transaction.session_template = session.template
         transaction.has_inherited_age = session.inherited_age is not None
         transaction.on_end = partial(self._handle_end, session, session.held_locks, bool(captured.operations))
         if session.reservation is not None:
@@ -219,15 +214,6 @@ class Sessions:
         deadline = self._clock.now + (_LOCK_TIMEOUT_SECONDS if timeout_seconds is None else timeout_seconds)
         return _Request(reply, deadline, timeout_seconds is not None, locks, position)
 
-    def _admit_locks(self, session: Session, locks: LockSet) -> bool:
-        """Return False, and refuse the request, if `locks` are for a first write beyond the limits."""
-        if session.template is None and (template := compute_session_template(locks)) is not None:
-            if refusal := self._clients.check_session(template):
-                self._finish_request(session, Outcome(refusal.status, error=refusal))
-                return False
-            session.template = template
-        return True
-
     def _try_locks(self, session: Session) -> bool:
         """Return True, without a reply, if the locks of the session's request are granted and valid."""
         request = session.request
@@ -282,8 +268,6 @@ class Sessions:
             trial: Trial = yield TrialRequest(
                 [step], session.operations, self._locks.written_keys, session.rank[2], session.held_locks
             )
-            if not self._admit_locks(session, trial.locks):
-                return None
             wait: Wait | None = Wait.RESUME
             if self._prepare_locks(session, trial.locks, may_wait=not trial.claimed_keys):
                 wait = runner.lock_trial(session, trial, runner.is_stale(session, trial))

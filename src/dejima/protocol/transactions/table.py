@@ -1,7 +1,7 @@
 """Open writes at their origin: waiting clients, idempotency keys and final outcomes."""
 
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, KeysView, Mapping
 from dataclasses import InitVar, dataclass
 from functools import partial
 
@@ -19,7 +19,7 @@ from dejima.protocol.records import Acknowledged, PendingResults
 from dejima.protocol.refusals import remove_detail
 from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
 from dejima.protocol.sequencer.locks import LockTable
-from dejima.protocol.transactions.admission import Admission
+from dejima.protocol.transactions.admission import AdmissionLimit
 from dejima.protocol.transactions.pending_results import PendingResultKeeper
 from dejima.protocol.transactions.results import Lookup, ResultLookup, StoredResult, decode_result
 from dejima.protocol.transactions.transaction import Transaction
@@ -30,6 +30,8 @@ _MIN_LOOKUP_TIMEOUT_SECONDS = 2.0
 """A busy database usually answers by then, which permits a definite status."""
 _OUTCOME_TIMEOUT_SECONDS = 5.0
 _LOOKUP_RETRY_TICKS = 10
+_MAX_PROBE_COUNT = 8
+"""With this many `excess_writes`, the origin's own database is the backlog."""
 
 KeyCallback = Callable[[Transaction | StoredResult | None], None]
 
@@ -45,13 +47,13 @@ class TransactionTable:
     recovered_attempts: InitVar[Mapping[AttemptId, PendingResults | None]]
 
     def __post_init__(self, recovered_attempts: Mapping[AttemptId, PendingResults | None]) -> None:
-        self.admission = Admission(self._roster, self._clock)
+        self._admission = AdmissionLimit(self._roster.alliance.settings)
         self.shared_templates: RecentMap[int, bool | None] = RecentMap(512)
         """By statement template, whether its last write was shared or local. None if it must run alone."""
         self._last_refusal_number = 0
         self.open_transactions: dict[Transaction, None] = {}
-        self.late_writes: dict[Transaction, Refusal] = {}
-        """Writes that have waited too long to start, each with the refusal that it gets if it is shared."""
+        self.excess_writes: dict[Transaction, Refusal] = {}
+        """Writes beyond the admission limit, each with the refusal that it gets if it is shared."""
         self.by_key: dict[str, Transaction] = {}
         self.by_ticket: dict[int, Transaction] = {}
         self.runnable: deque[Transaction] = deque()
@@ -154,6 +156,13 @@ class TransactionTable:
     def _report_commit(self, transaction: Transaction) -> None:
         if transaction.outcome is not None and transaction.outcome.timeline:
             transaction.outcome.timeline += (self._clock.now,)
+            # A contention queue has its own limit, and a slow member is not overload.
+            if transaction.needs_slow_link:
+                self._admission.record_slow_link()
+            elif transaction.is_probe is None and not (transaction.ticket or transaction.transferred_result):
+                self._admission.record_commit(self._clock.now - transaction.arrival_time)
+            else:
+                self._admission.record_queued_commit()
         self.finish_transaction(transaction)
 
     def refuse_transaction(self, transaction: Transaction, refusal: Refusal) -> None:
@@ -163,6 +172,9 @@ class TransactionTable:
             self._locks.release(transaction.session)
         if refusal.code == "peer_unreachable":
             self.unreachable_peers.add(refusal.peer)
+        elif refusal.code == "timeout" and not transaction.is_likely_local:
+            start_time = max(transaction.arrival_time, self._clock.get_backlog_end_time())
+            self._admission.record_timeout(start_time, self._clock.now, self._count_admitted())
         transaction.attempt_id = None
         self._last_refusal_number = max(self._last_refusal_number + 1, int(self._clock.now * 1e6))
         transaction_id = f"{self._roster.name}-refused-{self._last_refusal_number:x}"
@@ -188,16 +200,38 @@ class TransactionTable:
         self.refuse_transaction(transaction, Refusal(Status.OVERLOADED, code, message, self._roster.name))
 
     def refuse_if_full(self, transaction: Transaction) -> bool:
-        """Refuse a new write beyond `max_queued_transactions`, or a client's beyond an admission limit."""
-        limit = self._roster.alliance.settings.max_queued_transactions
+        """A limit below `max_queued_transactions` is only for shared writes, which wait for other members."""
+        limit = max_limit = self._roster.alliance.settings.max_queued_transactions
+        admitted_count = self._count_admitted()
+        if self._clock.now >= self._clock.failover_end_time:
+            limit = self._admission.compute_limit(self._clock.now, admitted_count)
         transaction.is_likely_local = self.shared_templates.get(transaction.get_template()) is False
-        if len(self.open_transactions) > limit:
-            self.refuse_overloaded(
-                transaction, "queue_full", f"this peer already has its limit of {limit} open writes"
-            )
-        elif transaction.source is None and (refusal := self.admission.admit_to_trial(transaction)):
+        if is_full := len(self.open_transactions) > max_limit:
+            limit = max_limit
+        elif transaction.is_likely_local or admitted_count <= limit:
+            return False
+        message = f"this peer already has its current limit of {limit} open writes"
+        refusal = Refusal(Status.OVERLOADED, "queue_full", message, self._roster.name)
+        if is_full or transaction.source:
             self.refuse_transaction(transaction, refusal)
+        else:
+            self._refuse_if_shared(transaction, refusal)
         return transaction.outcome is not None
+
+    def has_open_write(self, groups: KeysView[str]) -> bool:
+        return any(not groups.isdisjoint(other.changed_groups) for other in self.open_transactions)
+
+    def _count_admitted(self) -> int:
+        return len(self.open_transactions) - len(self.excess_writes)
+
+    def _refuse_if_shared(self, transaction: Transaction, refusal: Refusal) -> None:
+        """Leave the refusal to the write's trial, unless too many await one and its template was shared."""
+        is_known = not transaction.session and transaction.get_template() in self.shared_templates
+        is_likely_shared = is_known and not transaction.is_likely_local
+        if is_likely_shared and len(self.excess_writes) >= _MAX_PROBE_COUNT:
+            self.refuse_transaction(transaction, refusal)
+        else:
+            self.excess_writes[transaction] = refusal
 
     def refuse_if_late(self, transaction: Transaction, *, may_be_local: bool = False) -> bool:
         limit_ms = self._roster.alliance.settings.max_queue_delay_ms
@@ -205,10 +239,7 @@ class TransactionTable:
         if is_late := self._clock.now - start_time > limit_ms / 1000:
             message = f"the write could not start within max_queue_delay_ms={limit_ms}"
             refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, self._roster.name)
-            if may_be_local and not self.admission.list_routes(transaction.get_template()):
-                self.late_writes[transaction] = refusal
-            else:
-                self.refuse_transaction(transaction, refusal)
+            (self._refuse_if_shared if may_be_local else self.refuse_transaction)(transaction, refusal)
         return is_late
 
     def schedule_unbatched(self, transaction: Transaction) -> None:
@@ -224,8 +255,7 @@ class TransactionTable:
         outcome = transaction.outcome
         assert outcome is not None
         del self.open_transactions[transaction]
-        self.late_writes.pop(transaction, None)
-        self.admission.release_write(transaction)
+        self.excess_writes.pop(transaction, None)
         if transaction.key is not None:
             del self.by_key[transaction.key]
         if transaction.ticket is not None:

@@ -43,8 +43,6 @@ class Transaction:
     """This peer's groups that its last accepted trial has changed."""
 
     # Interactive transactions.
-    session_template: int | None = None
-    """See `compute_session_template`."""
     captured: Captured | None = None
     """Replayed in place of `statements`. That is valid only while `session_locks` are never released."""
     session: LockOwner | None = None
@@ -68,6 +66,7 @@ class Transaction:
     """A write yields once, because its own trial may be what keeps the suspect from answering."""
     max_step_count: int = 60
     """Of a coalesced attempt that this write may share. `Vote.step_mask` has a bit for each step."""
+    needs_slow_link: bool = False
 
     # Contention queues.
     may_queue: bool = True

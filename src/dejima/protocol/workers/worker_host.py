@@ -66,7 +66,6 @@ class WorkerHost(AttemptHost):
         self._assemble_roles(random, attempts, {}, None, attempts)
         self._participant.add_transferred_steps = self._add_transferred_steps
         self._coordinator.private_count = PRIVATE_BIT // 2 + (start.worker_index << _PRIVATE_RANGE_SHIFT)
-        self._backlog.process_index = start.worker_index
         self._handlers: MessageHandlers = {
             **self._create_attempt_handlers(),
             WatchReply: self._coordinator.handle_watch_reply,
