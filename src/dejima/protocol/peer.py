@@ -221,6 +221,7 @@ class Peer(PeerAssembly):
             if transactions.contended:
                 self._router.route_contended()
             for queue in self._router.queues.values():
+                queue.overlap()
                 if queue.grant or queue.sessions:
                     queue.start_granted_turn()
             if self._runner.runnable or self._ranges.active or self._range_scheduler.queues:

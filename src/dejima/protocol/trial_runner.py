@@ -11,6 +11,7 @@ from enum import Enum, auto
 from functools import partial
 from typing import Any, TypeVar
 
+from dejima.v import V
 from dejima.engine.interface import Trial, TrialRequest
 from dejima.engine.jobs import PARTITIONS_CHANGED, CaptureStep, LockEstimator, RunLargeStep, RunTrials
 from dejima.model.changes import LockSet
@@ -91,6 +92,8 @@ class TrialRunner:
 
         The trials of an urgent one neither wait for a running job nor share theirs with other work.
         """
+        b = getattr(getattr(owner, "header", None), "batch", None)
+        is_urgent = is_urgent or bool(V.get("urgent") and b and b.host)
         task = self._tasks[owner] = _Task(owner, evaluation, is_urgent)
         self.runnable.append(task)
         if owner.trace:

@@ -8,6 +8,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from functools import partial
 
+from dejima.v import V
 from dejima.engine.interface import Trial
 from dejima.engine.jobs import LockEstimator
 from dejima.protocol.attempts.coordinator import Coordinator
@@ -123,6 +124,8 @@ class Coalescer(BatchPolicy):
         self._attempts = [attempt for attempt in self._attempts if attempt.phase in open_phases]
         for attempt in self._attempts:
             is_slow = clock.tick - attempt.participation.start_tick >= _SLOW_TICKS + 2 * clock.slack_ticks
+            if V.get("div"):
+                is_slow = clock.now - attempt.participation.start_time > V["div"] * clock.typical_seconds
             if is_slow and attempt.phase is CoordinatorPhase.COLLECTING:
                 self._suspended_until = clock.now + _SUSPENSION_SECONDS
                 self._coordinator.abort_attempt(attempt, Interrupted())
