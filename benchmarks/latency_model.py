@@ -219,6 +219,7 @@ def run_load(model, workload, rate, duration):
 
     def handle_outcome(sample, outcome):
         sample.end_time = scheduler.now - start_time
+        sample.tl = (*outcome.timeline, START_TIME + scheduler.now) if outcome.timeline else None
         if outcome.status is Status.COMMITTED:
             workload.handle_commit(sample.operation, scheduler.now)
             sample.error_code = ""

@@ -152,6 +152,10 @@ class Peer(PeerAssembly):
             self._transactions.abandon_transactions()
             return self._outbox.take_effects()
         self._run_until_idle()
+        self._participant.seal_blockers()
+        self._coordinator.push_floors()
+        if self._outbox.loopback:
+            self._run_until_idle()
         if self._clock.now >= self._delivery.trim_alarm.time:
             self._delivery.handle_trim_alarm()
         if self._clock.now >= self._vouching.heartbeat_time:
@@ -223,6 +227,7 @@ class Peer(PeerAssembly):
             if transactions.contended:
                 self._router.route_contended()
             for queue in self._router.queues.values():
+                queue.overlap()
                 if queue.grant or queue.sessions:
                     queue.start_granted_turn()
             if self._runner.runnable:

@@ -5,6 +5,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial
 
+import math
+from dejima.v import V
 from dejima.engine.interface import Trial
 from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.amendments import RoundGrants
@@ -139,6 +141,29 @@ class Coordinator:
         self._private_count = 0
         self._clock.add_timer(self._handle_tick)
 
+        self._push_alarm = self._clock.create_alarm()
+        self._push_times = {}
+        self._collect = 0.01
+
+    def push_floors(self):
+        now = self._clock.now
+        self._push_alarm.time = math.inf
+        for number, due in list(self._push_times.items()):
+            attempt = self.collecting.get(number)
+            if attempt is None:
+                del self._push_times[number]
+                continue
+            if now >= due:
+                clock = self._order.read_clock()
+                age = (clock - attempt.participation.header.timestamp) / 1e6
+                step = min(max(V.get("step", 0.008), V.get("grow", 0.5) * age), 0.1)
+                attempt.floor = max(attempt.floor, clock + int((step - V["push"]) * 1e6))
+                for peer, vote in attempt.votes.items():
+                    if vote.proposal and vote.proposal < attempt.floor and (not V.get("hub") or not peer.startswith("fleet") or peer in ("fleet_1", "fleet_2", "fleet_3") or peer == self._roster.name):
+                        self._outbox.send(peer, Floor(number, attempt.floor))
+                due = self._push_times[number] = now + step
+            self._push_alarm.time = min(self._push_alarm.time, due)
+
     def create_attempt(
         self, transactions: list[Transaction], priority: int, policy: BatchPolicy, batch: Batch | None = None
     ) -> CoordinatorState:
@@ -200,6 +225,8 @@ class Coordinator:
             participation
         )
         participation.start_tick = self._clock.tick
+        if V.get("push"):
+            self._push_times[number] = self._clock.now + V["push"]
         if participation.trace:
             participation.trace.votes = ReplyTrace(self._clock)
 

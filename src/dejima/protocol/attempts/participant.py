@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import math
+from dejima.v import V
 from dejima.engine.amendments.versions import decode_version
 from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.executor import Executor
@@ -74,6 +76,25 @@ class Participant:
         self._clock.add_timer(
             self._handle_tick, lambda: self._attempts.participations or self._transactions.unacknowledged
         )
+
+        self._seal_alarm = self._clock.create_alarm()
+
+    def seal_blockers(self):
+        self._seal_alarm.time = math.inf
+        if not V.get("seal"):
+            return
+        timeout = max(0.010, V["seal"] * self._clock.typical_seconds)
+        for attempt_id, time in list(self._order.unanswered.items()):
+            if self._clock.now >= time + timeout:
+                del self._order.unanswered[attempt_id]
+                p = self._attempts.participations[attempt_id]
+                if self._clock.now < time + 1.5 * timeout:
+                    self._seal_attempt(p)
+                else:
+                    self._order.unanswered[attempt_id] = self._clock.now - timeout / 2
+                    self._seal_alarm.time = min(self._seal_alarm.time, self._clock.now + timeout / 2)
+            else:
+                self._seal_alarm.time = min(self._seal_alarm.time, time + timeout)
 
     def join_attempt(self, header: Header, transactions: dict[int, Transaction]) -> ParticipantState:
         """The caller starts the evaluation."""

@@ -8,6 +8,8 @@ then sorts out any number of rejections, and probes that pass run for real in th
 from collections import deque
 from dataclasses import dataclass
 
+import math
+from dejima.v import V
 from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.coordinator_state import (
@@ -72,6 +74,24 @@ class TurnQueue(BatchPolicy):
         self._is_failing = False
         """The backlog is due to an unavailable member, and not to overload."""
 
+        self._early = []
+        self._alarm = self._clock.create_alarm()
+
+    def overlap(self):
+        self._alarm.time = math.inf
+        a = self._attempt
+        if not V.get("gap") or a is None or self._host != self._roster.name or not self._waiting or not a.participation.execution:
+            return
+        self._early = [x for x in self._early if x.phase.name == "COLLECTING"]
+        if len(self._early) >= V.get("depth", 1):
+            return
+        due = a.participation.start_time + V["gap"]
+        if self._clock.now < due:
+            self._alarm.time = due
+        else:
+            self._early.append(a)
+            self._end_turn(False)
+
     def add_transaction(self, transaction: Transaction) -> None:
         self._waiting.append(transaction)
         if transaction.session is not None:
@@ -129,7 +149,8 @@ class TurnQueue(BatchPolicy):
 
     def handle_proposal(self, attempt: CoordinatorState) -> None:
         self._record_duration(attempt)
-        self._end_turn(is_aborted=False)
+        if attempt is self._attempt:
+            self._end_turn(is_aborted=False)
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
         self._changed_groups, self._is_failing = tuple(attempt.participation.cascade.checksums), False

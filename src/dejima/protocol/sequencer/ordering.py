@@ -7,6 +7,7 @@ order in which decisions arrive, so that few commits wait (journal/ordering-wait
 
 import heapq
 import math
+from dejima.v import V
 
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
@@ -43,12 +44,14 @@ class TimestampOrder:
         self._lower_bounds: dict[AttemptId, int] = {}
         self._decided: list[tuple[int, AttemptId]] = []
         self._vote_times: dict[AttemptId, float] = {}
+        self._floor_times = {}
         self._leading: set[AttemptId] = set()
         self._floor_requests: dict[AttemptId, tuple[float, int]] = {}
         """The time and the floor of each request that has not been granted."""
         self.blocking_ticks: dict[AttemptId, int] = {}
         """The tick of the first of those requests."""
         self._has_new_blockers = False
+        self.unanswered = {}
         self._alarm = clock.create_alarm()
         self.barrier: float = math.inf
         """No attempt at or above this timestamp is released."""
@@ -111,6 +114,7 @@ class TimestampOrder:
         if self._floor_requests.pop(attempt_id, None):
             del self.blocking_ticks[attempt_id]
         self._leading.discard(attempt_id)
+        self.unanswered.pop(attempt_id, None)
 
     def skip_commits(self, timestamp: int) -> None:
         """Make later proposals exceed `timestamp`, without making their commits wait for that time."""
@@ -132,6 +136,8 @@ class TimestampOrder:
 
     def handle_floor(self, sender: str, floor: Floor) -> None:
         attempt_id = (sender, floor.number)
+        if self.unanswered.pop(attempt_id, None) is None and V.get("push") and floor.timestamp > self._lower_bounds.get(attempt_id, math.inf):
+            self._floor_times[attempt_id] = self._clock.now
         self.raise_bound(attempt_id, floor.timestamp)
         if floor.is_lead and attempt_id in self._lower_bounds:
             self._leading.add(attempt_id)
@@ -154,7 +160,7 @@ class TimestampOrder:
             return ready
         # An earlier release would pass the lead on to every later proposal.
         due_timestamp = self.read_clock(self._clock.typical_seconds)
-        lowest_bound = min((self.barrier, due_timestamp + 1, *self._lower_bounds.values()))
+        lowest_bound = min((self.barrier, due_timestamp + 1, *(() if V.get("noorder") else self._lower_bounds.values())))
         while decided and decided[0][0] < lowest_bound:
             ready.append(heapq.heappop(decided))
         if ready:
@@ -173,11 +179,13 @@ class TimestampOrder:
 
     def _request_floors(self, blocked_timestamp: int) -> None:
         """Ask only about slow blockers. The others are decided sooner than a request would be answered."""
-        now, slow_seconds = self._clock.now, _SLOW_FACTOR * self._clock.typical_seconds + _SLOW_MARGIN_SECONDS
+        now, slow_seconds = self._clock.now, V.get("slow", _SLOW_FACTOR) * self._clock.typical_seconds + _SLOW_MARGIN_SECONDS
         for attempt_id, lower_bound in self._lower_bounds.items():
             if lower_bound > blocked_timestamp:
                 continue
             coordinator, slow_time = attempt_id[0], self._vote_times[attempt_id] + slow_seconds
+            if attempt_id in self._floor_times:
+                slow_time = max(slow_time, self._floor_times[attempt_id] + V.get("refl", 0.75) * self._clock.typical_seconds)
             if attempt_id in self._floor_requests:
                 due_time = self._floor_requests[attempt_id][0] + _FLOOR_RETRY_SECONDS + slow_seconds
             else:
@@ -192,3 +200,4 @@ class TimestampOrder:
             self._outbox.send(coordinator, FloorRequest(attempt_id[1], floor))
             if coordinator != self._roster.name:
                 self._outbox.counters["floor_requests"] += 1
+                self.unanswered.setdefault(attempt_id, now)
