@@ -1,5 +1,6 @@
 """All connections of a peer use its writer's server, although the URL also leads to another."""
 
+import gzip
 import shutil
 import subprocess
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -208,6 +209,9 @@ def test_restore_commits_a_prepared_transaction_from_a_standby_archive(servers, 
     cluster.stop_node(standby)
     cluster.commit_when_available(find_primary(cluster, ["a"]), "UPDATE item SET value = 2")
     cluster.kill_node("a")
+    for path in Path(cluster.manifest.nodes["a"].data_directory).glob("log/*.gz"):
+        if b"archived" in gzip.decompress(path.read_bytes()):
+            path.unlink()  # The repair of archives has copied it before the standby stopped.
     source.stop()
     restored.recover_before_commit(source, xid)
     [prepared_row] = restored.query_rows("SELECT gid FROM pg_prepared_xacts")
