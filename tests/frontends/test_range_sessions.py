@@ -2,7 +2,7 @@
 
 import asyncio
 from contextlib import ExitStack, closing
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from uuid import UUID
 
@@ -18,7 +18,8 @@ SCHEMA = """CREATE TABLE trip (id INTEGER PRIMARY KEY, status TEXT, fare NUMERIC
 CREATE INDEX trip_by_time ON trip (status, started_at); CREATE INDEX trip_by_fare ON trip (fare);
 INSERT INTO trip VALUES (1, 'done', 1.5, '2024-01-01T00:00:00+00:00');"""
 LABEL_SCHEMA = """CREATE TABLE label (id BIGINT PRIMARY KEY, code TEXT UNIQUE, created_at TIMESTAMPTZ);
-CREATE INDEX label_by_time ON label (created_at);"""
+CREATE INDEX label_by_time ON label (created_at);
+CREATE TABLE shift (code TEXT, day DATE, PRIMARY KEY (code, day));"""
 LIMIT = datetime(2024, 6, 1, tzinfo=UTC)
 INSIDE = "INSERT INTO trip VALUES (2, 'done', 2.25, '2024-05-31T23:00:00+00:00')"
 OUTSIDE = "INSERT INTO trip VALUES (30, 'done', 2.75, '2999-01-01T00:00:00+00:00')"
@@ -207,7 +208,6 @@ def test_exact_argument_of_a_prepared_statement_locks_only_its_key(connect, uses
     assert [is_label_blocked(connect, f"{key}, '{key}', NULL") for key in (7, 8)] == [True, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lock has the client's spelling")
 @pytest.mark.parametrize(
     ("date_style", "condition", "type_oid", "argument", "code"),
     [
@@ -225,6 +225,24 @@ def test_lock_covers_a_parameter_that_is_cast_from_another_type_to_text(
     result = reader.pgconn.exec_params(sql.encode(), [argument.encode()], [type_oid])
     assert result.status == ExecStatus.TUPLES_OK
     assert is_label_blocked(connect, f"1, '{code}', NULL")
+
+
+@pytest.mark.parametrize(
+    ("condition", "parameters"),
+    [
+        ("code = %s::VARCHAR AND day = %b::DATE", ["007", date(2024, 6, 1)]),
+        ("code = %b::VARCHAR AND day = %t::DATE", ["007", date(2024, 6, 1)]),
+        ("code = %s AND day = %s", ["007", "2024-06-01"]),
+        ("code = %(c)s::VARCHAR AND %(c)s::VARCHAR <> '' AND day = '2024-06-01'", {"c": "007"}),
+        ("code = ANY(%t::text[]) AND day = ANY(%t)", [["007", "x"], [date(2024, 6, 1)]]),
+    ],
+    ids=["binary_date", "text_date", "untyped", "repeated_cast", "arrays"],
+)
+def test_ordinary_parameters_lock_only_their_key(connect, condition, parameters):
+    connect("b").execute(f"SELECT code FROM shift WHERE {condition}", parameters)
+    keys = ["'007', '2024-06-01'", "'7', '2024-06-01'", "'007', '2024-06-02'"]
+    blocked = [is_blocked(connect("b"), f"INSERT INTO shift VALUES ({key})") for key in keys]
+    assert blocked == [True, False, False]
 
 
 def test_lock_covers_a_string_that_is_cast_twice(connect):

@@ -9,7 +9,7 @@ import re
 from collections.abc import Container
 from contextlib import suppress
 from dataclasses import dataclass
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from functools import lru_cache
 from typing import Any
@@ -168,6 +168,8 @@ class _TimeOrdering(_TypeOrdering):
     def find_value_bounds(self, value: Any) -> Bounds | None:
         if isinstance(value, TypedValue) and value.type_name == self._type_name:
             value = value.text
+        elif type(value) is date:
+            value = str(value)
         match = _TIME_PATTERN.fullmatch(value) if type(value) is str else None
         if match is None or (self._has_zone and not match["zone"]):
             return None
@@ -273,6 +275,8 @@ class _OperandFormatter:
     def _format_value(self, value: Any, text_type: str) -> str:
         if isinstance(value, TypedValue) and not _is_real(value):
             value, text_type = value.text, value.type_name
+        elif type(value) is date:
+            value, text_type = str(value), "date"
         elif type(value) is int:
             value, text_type = str(value), self._integer_type if abs(value) < 2**31 else "numeric"
         elif type(value) in (float, Decimal):

@@ -5,6 +5,7 @@ statement whose result cannot depend on the session takes this path.
 """
 
 import time
+from datetime import date
 from functools import partial
 from typing import Any
 
@@ -100,6 +101,7 @@ class HotRowWriter:
         values = ValueDecoder(frozenset(), "utf-8").decode_arguments(
             execution.command.arguments or b"", type_oids
         )
+        values = [str(value) if type(value) is date else value for value in values]
         tokens, parameters = POSTGRESQL_SYNTAX.split_tokens(execution.statement.query), dict[str, Any]()
         if any(map(is_parameter, tokens)) or not all(isinstance(value, int | str) for value in values):
             return None

@@ -13,7 +13,9 @@ from psycopg.postgres import types
 from psycopg.types.numeric import NumericBinaryLoader
 
 from dejima.backends.postgresql.orderings import TypedValue
+from dejima.rules.locks.reads import list_elements
 from dejima.sql import wire
+from dejima.sql.domains import UnboundedReadError
 
 OPAQUE_VALUE = object()
 """Stands for a value that names no rows. A comparison with it locks the table."""
@@ -58,12 +60,15 @@ _TEXT_NORMALIZERS: dict[int, Callable[[str], Any]] = {
         _INTEGER_OIDS, lambda text: str(int(text)) if _INTEGER_PATTERN.fullmatch(text) else OPAQUE_VALUE
     ),
     _UUID_OID: lambda text: str(UUID(text)) if _UUID_PATTERN.fullmatch(text) else OPAQUE_VALUE,
-    _DATE_OID: lambda text: text if _DATE_PATTERN.fullmatch(text) else OPAQUE_VALUE,
+    _DATE_OID: lambda text: date.fromisoformat(text) if _DATE_PATTERN.fullmatch(text) else OPAQUE_VALUE,
     types["numeric"].oid: lambda text: (
         text if _CANONICAL_NUMERIC_PATTERN.fullmatch(text) else TypedValue("numeric", text)
     ),
 }
-"""A string result is the server's spelling of the value, because a statement may cast it to text."""
+"""A string result is the server's spelling of the value, because a statement may cast it to text.
+
+A date is not a string, because its spelling depends on `DateStyle`.
+"""
 
 ENCODABLE_OIDS = _INTEGER_OIDS | _TEXT_OIDS
 
@@ -119,14 +124,18 @@ class ValueDecoder:
             if type_oid in (_TEXT_OIDS if is_binary else _LITERAL_OIDS) or type_oid in self._enum_oids:
                 return data.decode(self._codec)
             if type_oid in _ARRAY_OIDS:
-                return self._decode_array(data) if is_binary else data.decode(self._codec)
+                return self._decode_array(data) if is_binary else self._decode_text_array(data, type_oid)
             if type_oid == _UUID_OID:
                 return str(UUID(bytes=data))
             if type_oid == _DATE_OID:
-                return str(_EPOCH + timedelta(int.from_bytes(data, signed=True)))
-        except (ValueError, DataError, OverflowError, struct.error):
+                return _EPOCH + timedelta(int.from_bytes(data, signed=True))
+        except (ValueError, DataError, OverflowError, UnboundedReadError, struct.error):
             pass
         return OPAQUE_VALUE
+
+    def _decode_text_array(self, data: bytes, array_oid: int) -> list[Any]:
+        elements = list_elements(data.decode(self._codec))
+        return list(map(_TEXT_NORMALIZERS.get(types[array_oid].oid, str), elements))
 
     def _decode_array(self, data: bytes) -> Any:
         dimension_count, _, element_oid, length, _ = _ARRAY_HEADER.unpack_from(

@@ -159,7 +159,7 @@ class ReadPlan:
                 value = parameters[item.key]
                 values.append(-value if type(value) is int else nan)  # No lock key can hold NaN.
             elif isinstance(item, Parameter):
-                values += _list_elements(parameters[item.key]) if item.is_list else [parameters[item.key]]
+                values += list_elements(parameters[item.key]) if item.is_list else [parameters[item.key]]
             elif isinstance(item, Constant):
                 values.append(item.value)
             else:
@@ -227,7 +227,7 @@ def _list_constant_locks(access: Access, has_box: bool = False) -> list[tuple[Lo
     return locks
 
 
-def _list_elements(value: Any) -> list[Any]:
+def list_elements(value: Any) -> list[Any]:
     """Return the elements of a list, of a JSON array, or of a PostgreSQL array of simple words."""
     if type(value) is list:
         return value
