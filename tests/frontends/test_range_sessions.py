@@ -248,3 +248,9 @@ def test_ordinary_parameters_lock_only_their_key(connect, condition, parameters)
 def test_lock_covers_a_string_that_is_cast_twice(connect):
     connect("b").execute("SELECT id FROM label WHERE code = CAST(CAST('007' AS int) AS text)")
     assert is_label_blocked(connect, "1, '7', NULL")
+
+
+def test_lock_covers_an_untyped_parameter_that_another_use_rounds(connect):
+    sql = b"SELECT id FROM label WHERE CAST(id AS real) = $1 AND id = $1"
+    assert connect("b").pgconn.exec_params(sql, [b"16777217"]).status == ExecStatus.TUPLES_OK
+    assert is_label_blocked(connect, "16777216, '', NULL")
