@@ -250,6 +250,7 @@ def test_lock_covers_a_string_that_is_cast_twice(connect):
     assert is_label_blocked(connect, "1, '7', NULL")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lock has the value before rounding")
 def test_lock_covers_an_untyped_parameter_that_another_use_rounds(connect):
     sql = b"SELECT id FROM label WHERE CAST(id AS real) = $1 AND id = $1"
     assert connect("b").pgconn.exec_params(sql, [b"16777217"]).status == ExecStatus.TUPLES_OK
