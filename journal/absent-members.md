@@ -64,5 +64,7 @@ messages. An ordered one makes 8,965 instead of 8,957, and 8,973 if it reads the
   on another path, which ignored the limit. With that path fixed, up to 3 failed, and with three retries none.
 - **An empty commit makes a trial stale.** An ordered claim is rebased on the operations of a conflicting commit, and an empty one has none.
   The commit therefore has an empty configuration, which rules that out.
+- **A trial that has missed a row of the table is stale, so it needs no retry.** Only the main process knows that. A worker refuses a write that needs an
+  unreachable member before it asks, so a booking failed if the table was written during its trial. The limit now follows from the rows before the trial.
 - **Writing the table at the first tick is harmless.** The extra job shifted the simulator's random delays, and with them two tests of
   exact schedules. It now runs with the installation, before the first event.

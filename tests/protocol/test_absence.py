@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from dejima.config.model import RejectRule, Share
+from dejima.engine.jobs import RunTrials
 from dejima.model.transactions import Status
 from dejima.protocol.membership.absence_avoidance import MAX_RETRY_COUNT
 from dejima.protocol.membership.plan import Files
@@ -167,6 +168,24 @@ def test_each_booking_has_one_vehicle_under_random_faults(clause, seeds=range(12
         assert list_absent_members(scenario) == []
         retry_count += sum(peer.sum_counters()["absence_retries"] for peer in scenario.cluster.peers.values())
     assert retry_count
+
+
+@pytest.mark.parametrize("worker_count", [0, 1])
+def test_booking_commits_if_the_table_is_written_during_its_trial(worker_count):
+    scenario = create_scenario(FIRST_PRESENT_VEHICLE)
+    scenario.add_workers(worker_count)
+    results = scenario.hold_results("d", RunTrials, count=1)
+    booking = submit_booking(scenario)
+    scenario.wait_until(lambda: results)
+    scenario.nodes["f"].crash()
+    scenario.nodes["d"].call_node(lambda node, now: node.handle_unreachable("f", now))
+    scenario.run_for(0.1)
+    assert list_absent_members(scenario) == [("f", "unreachable")]
+
+    results.pop()()
+
+    assert scenario.wait_for_status(booking) is Status.COMMITTED
+    assert count_bookings(scenario) == {"g": 1}
 
 
 def test_write_is_unavailable_if_only_skipped_rows_remain():

@@ -89,6 +89,7 @@ class AttemptTrials:
         )
         withdrawn_steps: dict[int, Refused] = {}
         busy_count = 0
+        stored_members = self._absences.get_stored_members() if self._absences.has_table_readers else ()
         skipped_locks = [other.held_locks for other in predecessors] if ranked_range else []
         while True:
             if skipped_locks:
@@ -122,7 +123,7 @@ class AttemptTrials:
             trial.steps[index] = refused
         view_changes = tracker.extract_changes(request.steps, trial) if tracker else None
         if trial.skippable_keys or self._absences.has_table_readers:
-            self._absences.record_trial(participation, request.steps, trial)
+            self._absences.record_trial(participation, request.steps, trial, stored_members)
         results = self._steps.collect_results(participation, steps, trial)
         if self._groups.lock_keys:
             trial.locks.update(list_group_locks(self._groups, request.steps, trial))

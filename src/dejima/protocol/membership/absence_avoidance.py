@@ -73,8 +73,17 @@ class AbsenceAvoider(ABC):
     @abstractmethod
     def record_absence(self, report: AbsenceReport) -> None: ...
 
-    def record_trial(self, participation: ParticipantState, steps: Sequence[Step], trial: Trial) -> None:
-        """Lock the table for `trial`, and let its write be repeated if another attempt may avoid a member."""
+    def record_trial(
+        self,
+        participation: ParticipantState,
+        steps: Sequence[Step],
+        trial: Trial,
+        stored_members: Collection[str],
+    ) -> None:
+        """Lock the table for `trial`, and let its write be repeated if another attempt may avoid a member.
+
+        `stored_members` are those from before `trial`: a worker may refuse it before it is found stale.
+        """
         if trial.skippable_keys:
             participation.skippable_keys = trial.skippable_keys
         retry_limit = MAX_RETRY_COUNT if trial.skippable_keys else 0
@@ -84,7 +93,7 @@ class AbsenceAvoider(ABC):
         elif not retry_limit:
             return
         members = self._find_absent_receivers(participation, trial) if self._is_anyone_absent() else []
-        if reads_table and not all(member in self.get_stored_members() for member in members):
+        if reads_table and not all(member in stored_members for member in members):
             retry_limit = MAX_RETRY_COUNT
         elif reads_table and not members:
             retry_limit = max(retry_limit, _READER_RETRY_COUNT)
