@@ -6,11 +6,14 @@ from typing import Annotated, Literal, Self
 
 from msgspec import Meta, Struct, field
 
+from dejima.config.group_graph import GroupGraph
 from dejima.config.levels import DEFAULT_PROTOCOL_LEVEL
 
 FAILOVER_TIMEOUT_SECONDS = 3.0
 """A peer with standbys may be silent this much longer before others refuse the writes that need it."""
 MAX_TRIAL_WORKERS = 3
+MIN_WIDE_GROUP_SIZE = 128
+"""From this member count on, a group is wide: sending each member a message takes several ticks."""
 
 Seconds = Annotated[int, Meta(ge=1, le=10**10)]
 
@@ -53,6 +56,10 @@ class Group(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True)
     """By table, the only members that may change it, sorted. A table without an entry is open to all."""
     suspendable: dict[str, tuple[str, ...]] = {}
     """By table, the members without which it takes writes while they are suspended, sorted."""
+
+    @property
+    def is_wide(self) -> bool:
+        return len(self.members) >= MIN_WIDE_GROUP_SIZE
 
     def select_suspendable_tables(self, member: str) -> dict[str, SharedTable]:
         return {name: self.tables[name] for name, members in self.suspendable.items() if member in members}
@@ -140,6 +147,10 @@ class Alliance(Struct, frozen=True, dict=True):
             for set_name, witnesses in self.witness_sets.items()
             for index, witness in enumerate(witnesses)
         }
+
+    @cached_property
+    def group_graph(self) -> GroupGraph:
+        return GroupGraph(group.members for group in self.groups.values())
 
     def get_groups(self, peer: str) -> dict[str, Group]:
         return {name: group for name, group in self.groups.items() if peer in group.members}

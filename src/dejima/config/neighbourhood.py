@@ -9,7 +9,8 @@ def select_nearby_groups(alliance: Alliance, node: str) -> dict[str, Group]:
     """Return the groups within the smallest hop count of `node` that covers `MIN_GROUP_COUNT` groups.
 
     Only delegation reads other peers' groups, to find shortest paths, and those within the hop count are
-    complete. A write whose queue host is farther away takes its turn without delegation.
+    complete. A write whose queue host is farther away takes its turn without delegation. The search does
+    not continue through a wide group, whose members together may have all groups of the alliance.
     """
     groups: dict[str, Group] = {}
     frontier = {node}
@@ -20,5 +21,5 @@ def select_nearby_groups(alliance: Alliance, node: str) -> dict[str, Group]:
             if name not in groups and not frontier.isdisjoint(group.members)
         }
         groups |= adjacent
-        frontier = {member for group in adjacent.values() for member in group.members}
+        frontier = {member for group in adjacent.values() if not group.is_wide for member in group.members}
     return groups

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from msgspec import Struct
 
+from dejima.config.group_graph import GroupGraph
 from dejima.config.model import Group
 from dejima.frontends.http.responses import ErrorBody, describe_refusal
 from dejima.model.transactions import MemberReplies, Outcome, Refusal, Status
@@ -120,15 +121,7 @@ def _list_members(replies: MemberReplies, transaction_id: str, groups: Iterable[
 
 def _find_senders(coordinator: str, members: Mapping[str, object], groups: Iterable[Group]) -> dict[str, str]:
     """Return each member's predecessor on a shortest path of `groups` from `coordinator`, nearest first."""
-    neighbours: dict[str, list[str]] = {name: [] for name in (coordinator, *members)}
-    for group in groups:
-        reached = [name for name in group.members if name in neighbours]
-        for name in reached:
-            neighbours[name] += reached
-    senders, queue = {coordinator: ""}, [coordinator]
-    for sender in queue:
-        for name in neighbours[sender]:
-            if name not in senders:
-                senders[name] = sender
-                queue.append(name)
+    names = {coordinator, *members}
+    graph = GroupGraph(tuple(filter(names.__contains__, group.members)) for group in groups)
+    senders = {name: sender for name, sender, _ in graph.iterate_hops([coordinator])}
     return {name: senders.get(name, coordinator) for name in (*senders, *members) if name in members}

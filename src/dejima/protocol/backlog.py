@@ -226,6 +226,7 @@ class BacklogMonitor:
                 self._outbox.send(member, AdmissionLimit(self.process_index, limit))
 
     def _list_origins(self) -> list[str]:
-        name, groups = self._roster.name, self._roster.alliance.groups.values()
-        members = {member for group in groups if name in group.members for member in group.members}
+        """Omit a wide group: a connection to each of its members would cost more than its writes do."""
+        name, groups = self._roster.name, self._roster.alliance.get_groups(self._roster.name).values()
+        members = {member for group in groups if not group.is_wide for member in group.members}
         return sorted((members & self._roster.listed_peers) | {name})

@@ -32,6 +32,9 @@ MIN_CONNECT_INTERVAL_SECONDS = 0.05
 MIN_SEARCH_INTERVAL_SECONDS = 1.0
 """Each search for a primary costs its standbys a handshake."""
 MAX_CONNECTIONS_PER_NODE = 4
+CONNECT_BURST_COUNT = 128
+CONNECT_SPACING_SECONDS = 0.002
+"""Between the connections after a burst. The handshakes with a wide group then leave time for other work."""
 _RESERVE_SUFFIX = "/reserve"
 
 logger = logging.getLogger(__name__)
@@ -87,6 +90,7 @@ class Transport:
         self._encode_messages = msgpack.Encoder().encode
         self._routes: dict[str, _Route] = {}
         self._is_closed = False
+        self._connect_slot_time = 0.0
         self.direct = DirectConnections(
             alliance, identity, get_slot, decode_messages, self._deliver_messages, self._send_frame
         )
@@ -259,6 +263,10 @@ class Transport:
     async def _connect(self, node: str, address: str, delay_seconds: float) -> None:
         loop = asyncio.get_running_loop()
         await asyncio.sleep(delay_seconds)
+        burst_start_time = loop.time() - CONNECT_BURST_COUNT * CONNECT_SPACING_SECONDS
+        self._connect_slot_time = max(self._connect_slot_time, burst_start_time) + CONNECT_SPACING_SECONDS
+        if self._connect_slot_time > loop.time():
+            await asyncio.sleep(self._connect_slot_time - loop.time())
         has_standbys = node in self._alliance.standby_addresses
         interval_seconds = MIN_SEARCH_INTERVAL_SECONDS if has_standbys else MIN_CONNECT_INTERVAL_SECONDS
         self._routes[node].next_connect_time = loop.time() + interval_seconds

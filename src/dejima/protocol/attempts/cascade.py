@@ -94,6 +94,7 @@ class Cascade:
         "side_effects",
         "size_error",
         "transferred_changes",
+        "wide_group_size",
         "writer_check",
     )
 
@@ -118,6 +119,8 @@ class Cascade:
 
         They were told in another attempt, so this one sends them to their group again.
         """
+        self.wide_group_size = 0
+        """The member count of the largest wide group of its deltas, or 0."""
         self.is_packed = False
         self.may_stay_packed = True
         self._constrained_groups: tuple[str, ...] = ()

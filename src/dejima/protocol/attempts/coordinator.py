@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
+from itertools import filterfalse
 
 from dejima.engine.interface import Trial
 from dejima.model.transactions import MemberReplies, Refusal
@@ -29,6 +30,7 @@ from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.release_order import ReleaseOrder
 from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.attempts.wide_groups import estimate_vote_seconds
 from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
 from dejima.protocol.consensus.consensus import Proposer
 from dejima.protocol.consensus.delivery import Delivery
@@ -255,7 +257,7 @@ class Coordinator:
         if attempt.owner and not (sender == attempt.owner and vote.vote_type is VoteType.ABORTED):
             return self._end_participation(attempt, sender)
         for group in vote.checksums:
-            if sender not in self._groups[group].members:
+            if sender not in self._groups.member_sets[group]:
                 raise ProtocolViolationError(f"{sender} votes on group {group!r}, of which it is no member")
         previous = attempt.votes.get(sender)
         if previous is not None and previous.sequence >= vote.sequence:
@@ -271,6 +273,8 @@ class Coordinator:
             self.abort_attempt(attempt, Interrupted())  # The participant restarted and forgot deltas.
         else:
             self._record_vote(attempt, sender, vote)
+            if attempt.wide_group_size and previous is None:
+                attempt.last_voter_tick = self._clock.tick
             self._evaluate(attempt)
             if vote.needs_floors and attempt.phase is CoordinatorPhase.COLLECTING:
                 self._floors.handle_vote(attempt, sender)
@@ -325,6 +329,9 @@ class Coordinator:
     def handle_floor_request(self, sender: str, request: FloorRequest) -> None:
         if (attempt := self.collecting.get(request.number)) is not None:
             attempt.floor = max(attempt.floor, request.timestamp, self._order.read_clock())
+            if attempt.wide_group_size:  # Any member may ask, so each must get a floor that lasts.
+                lead_seconds = estimate_vote_seconds(attempt.wide_group_size) / 2
+                attempt.floor = max(attempt.floor, self._order.read_clock(lead_seconds))
             if seconds := self._get_slowest_round_trip(attempt):
                 start_timestamp = attempt.participation.header.timestamp
                 attempt.floor = max(attempt.floor, start_timestamp + int(seconds * 1e6))
@@ -338,7 +345,8 @@ class Coordinator:
         clock = self._clock
         self._queued_numbers &= self.collecting.keys()
         for attempt in list(self.collecting.values()):
-            age_ticks = clock.tick - attempt.participation.start_tick - clock.slack_ticks
+            start_tick = max(attempt.participation.start_tick, attempt.last_voter_tick)
+            age_ticks = clock.tick - start_tick - clock.slack_ticks
             if (
                 attempt.phase is not CoordinatorPhase.COLLECTING
                 or age_ticks < _PROBE_TICKS
@@ -419,7 +427,9 @@ class Coordinator:
         self.leads.announce_lead(attempt, sender, vote)
 
     def _evaluate(self, attempt: CoordinatorState) -> None:
-        if attempt.owner or (self._detector.unreachable and self._abort_if_unreachable(attempt)):
+        # With a wide group, a search for each vote would take quadratic time. Each tick makes one.
+        may_fail = self._detector.unreachable and not attempt.wide_group_size
+        if attempt.owner or (may_fail and self._abort_if_unreachable(attempt)):
             return
         if attempt.is_wounded and attempt.is_blocked():
             self._outbox.counters["wounded_attempts"] += 1
@@ -617,7 +627,11 @@ class Coordinator:
         if attempt.is_rechecking:
             yield from self._list_unchecked_peers(attempt)
         for group in attempt.unbalanced_groups:
-            yield from self._groups[group].members
+            members = self._groups[group].members
+            missing = (
+                list(filterfalse(attempt.votes.__contains__, members)) if attempt.wide_group_size else ()
+            )
+            yield from missing or members
 
     def _awaits_neighbour_report(self, attempt: CoordinatorState, peer: str) -> bool:
         """Only a neighbour of the unreachable `peer` can tell which steps of a queued batch need it."""

@@ -6,6 +6,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from dejima.config.model import MIN_WIDE_GROUP_SIZE
 from dejima.engine.amendments.versions import AMENDMENT_PENDING
 from dejima.engine.interface import PUTBACK_MISMATCH, Trial
 from dejima.model.transactions import MemberReplies, Refusal
@@ -132,6 +133,10 @@ class CoordinatorState:
     proposal_time: float = 0.0
     progress_tick: int = 0
     """When a participant last reported that it is still working."""
+    wide_group_size: int = 0
+    """The member count of the largest wide group that a vote has named, or 0."""
+    last_voter_tick: int = 0
+    """With a wide group, when the first vote of some peer last arrived."""
     is_wounded: bool = False
     may_yield: bool = False
     """Whether to abort, for the sake of the transactions that it blocks, when a peer is only suspected."""
@@ -175,7 +180,13 @@ class CoordinatorState:
         elif self.non_yes_votes:
             self.non_yes_votes.pop(sender, None)
         for group, checksum in vote.checksums.items():
-            for member in groups[group].members:
+            members = groups[group].members
+            if len(members) >= MIN_WIDE_GROUP_SIZE:
+                self.wide_group_size = max(self.wide_group_size, len(members))
+            if len(votes) < len(members):
+                self.unbalanced_groups[group] = None
+                continue
+            for member in members:
                 if member not in votes or votes[member].checksums.get(group) != checksum:
                     self.unbalanced_groups[group] = None
                     break

@@ -1,16 +1,16 @@
 """Keeps a row inside the member while a change that would hide it may still be on its way around a cycle."""
 
+from collections.abc import Container
 from itertools import chain
 
 from msgspec import structs
 
-from dejima.config.model import Group
 from dejima.engine.interface import Accepted
 from dejima.model.changes import RowChange
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.membership.labels import get_group_name
-from dejima.protocol.membership.roster import Roster, compute_distances
+from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Header
 
 
@@ -18,7 +18,7 @@ class PartialInputFilter:
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
         self._alliance = roster.alliance
-        self._distances: dict[str, dict[str, int]] = {}
+        self._components: dict[str, Container[str]] = {}
         """By coordinator or origin, the peers that its changes can reach without passing this one."""
 
     def remove_withheld(
@@ -122,18 +122,18 @@ class PartialInputFilter:
         """If step `index` is delegated, its changes start at its origin as well as at the coordinator."""
         alliance, name = self._roster.alliance, self._roster.name
         if alliance is not self._alliance:
-            self._alliance, self._distances = alliance, {}
+            self._alliance, self._components = alliance, {}
         ticket = header.batch and header.batch.tickets.get(index)
         starts = (header.coordinator, *(ticket[1] if ticket else ()))
         for start in starts:
-            if start not in self._distances:
-                groups = [Group(tuple(set(group.members) - {name}), {}) for group in alliance.groups.values()]
-                self._distances[start] = compute_distances(groups, start)
+            if start not in self._components:
+                known = next((each for each in self._components.values() if start in each), None)
+                self._components[start] = known or alliance.group_graph.compute_distances(start, [name])
         return [
             member
             for group in alliance.groups.keys() & group_names
             for member in alliance.groups[group].members
-            if member != name and any(member in self._distances[start] for start in starts)
+            if member != name and any(member in self._components[start] for start in starts)
         ]
 
 

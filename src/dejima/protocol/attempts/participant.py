@@ -4,11 +4,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import islice
 
+from dejima.config.model import MIN_WIDE_GROUP_SIZE
 from dejima.engine.amendments.versions import decode_version
 from dejima.model.transactions import Refusal
 from dejima.protocol.attempts.executor import Executor
 from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
 from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.attempts.wide_groups import estimate_vote_seconds, get_width_allowance
 from dejima.protocol.attempts.writers import WriterCheck
 from dejima.protocol.backlog import BacklogMonitor
 from dejima.protocol.clock import Clock, get_size_allowance
@@ -93,6 +95,7 @@ class Participant:
         refusal = None if is_acceptable else self._groups.create_refusal(delta.group, sender)
         attempt_id = (header.coordinator, header.number)
         participation = self._attempts.participations.get(attempt_id)
+        is_wide = (group_size := len(group.others) + 1) >= MIN_WIDE_GROUP_SIZE
         if participation is None:
             if header.coordinator not in self._roster.alliance.peers:
                 raise ProtocolViolationError(f"{sender} names the unknown coordinator {header.coordinator!r}")
@@ -103,7 +106,7 @@ class Participant:
                 )
             if header.coordinator == self._roster.name or self._attempts.finished.get(attempt_id):
                 return
-            if sender == header.coordinator and not delta.ancestors:
+            if sender == header.coordinator and not (delta.ancestors or is_wide):
                 self._links.record_delta_age(sender, (self._order.read_clock() - header.timestamp) / 1e6)
             if seconds := self._links.slow_links.get(header.coordinator):
                 header.round_trip_ms = max(header.round_trip_ms, round(seconds * 1000))
@@ -120,6 +123,8 @@ class Participant:
             self._executor.start_evaluation(participation)
         elif participation.is_decided or participation.phase is Phase.RECOVERED:
             return
+        if is_wide:
+            participation.cascade.wide_group_size = max(participation.cascade.wide_group_size, group_size)
         if header.batch is not None and header.batch.is_transferred:
             self.add_transferred_steps(participation, header.batch)
         for index, digest in delta.key_digests.items() if delta.key_digests else ():
@@ -185,14 +190,16 @@ class Participant:
         if vote_type is VoteType.YES and participation.revision is None:
             links = self._links
             may_lead = participation.header.round_trip_ms or links.slow_nodes or links.own_round_trip_ms
+            lead_seconds = self._compute_lead(participation) if may_lead else 0.0
+            if group_size := participation.cascade.wide_group_size:
+                age_seconds = (self._order.read_clock() - participation.header.timestamp) / 1e6
+                lead_seconds = max(lead_seconds, estimate_vote_seconds(group_size) - age_seconds)
             missed_keys = None
             if self._groups.suspended_members:
                 missed_keys = collect_missed_keys(
                     self._groups, participation.cascade.list_propagated_changes()
                 )
-            self._attempts.prepare_revision(
-                participation, self._compute_lead(participation) if may_lead else 0.0, missed_keys
-            )
+            self._attempts.prepare_revision(participation, lead_seconds, missed_keys)
             if participation.phase is not Phase.PREPARED:
                 return  # A worker gets the revision, and then votes, once the sequencer has made it durable.
         checksums = {}
@@ -321,6 +328,11 @@ class Participant:
 
     def _check_receivers(self, participation: ParticipantState, allowance_ticks: int) -> None:
         """The coordinator cannot see a broken link between two participants."""
+        if group_size := participation.cascade.wide_group_size:
+            if participation.header.coordinator == self._roster.name:
+                return  # It pings only the members that owe a vote.
+            if self._clock.tick - participation.start_tick < get_width_allowance(group_size):
+                return
         refusal, failed_steps = None, []
         for group, steps in (
             entry for output in participation.cascade.outputs for entry in output.groups.items()

@@ -6,6 +6,7 @@ from random import Random
 
 from msgspec import structs
 
+from dejima.config.model import MIN_WIDE_GROUP_SIZE
 from dejima.engine.amendments.versions import AMENDMENT_PENDING
 from dejima.engine.interface import PUTBACK_MISMATCH, Accepted, Step
 from dejima.model.transactions import Refusal
@@ -214,6 +215,8 @@ class Propagator:
             ancestors = cascade.list_ancestors()
             for group, steps in outgoing.items():
                 state = self._groups.states[group]
+                if (group_size := len(state.others) + 1) >= MIN_WIDE_GROUP_SIZE:
+                    cascade.wide_group_size = max(cascade.wide_group_size, group_size)
                 header = participation.header
                 if header.batch is not None and header.batch.is_transferred:
                     header = structs.replace(header, batch=_select_steps(header.batch, steps))

@@ -2,11 +2,10 @@
 
 import math
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from enum import IntEnum
 
-from dejima.config.model import Alliance, Group
-from dejima.protocol.membership.roster import compute_distances
+from dejima.config.model import Alliance
 from dejima.protocol.messages import Header, Vote
 
 
@@ -24,7 +23,6 @@ class ReleaseOrder:
     _alliance: Alliance
     _header: Header
     _votes: Mapping[str, Vote]
-    _reachable_peers: dict[str, set[str]] = field(default_factory=dict, init=False)
 
     def select_deferring_peers(self, deferring: list[str]) -> list[str]:
         """Return those of `deferring` that are least likely to get input from another of them."""
@@ -86,18 +84,13 @@ class ReleaseOrder:
         """
         if self._compute_risk(peer, waiting) is _Risk.NONE:
             return ()
-        connected_peers = self._find_connected_peers(waiting, peer)
         pending_receivers = self._votes[peer].pending_receivers
-        receivers = tuple(each for each in pending_receivers if each in connected_peers)
+        receivers = tuple(each for each in pending_receivers if self._can_reach(waiting, [each], peer))
         return receivers if receivers != pending_receivers else ()
 
-    def _find_connected_peers(self, starts: Collection[str], excluded_peer: str) -> set[str]:
-        """Return the peers that one of `starts` can reach without passing `excluded_peer`."""
-        groups = [
-            Group(tuple(set(each.members) - {excluded_peer}), {}) for each in self._alliance.groups.values()
-        ]
-        groups.append(Group((excluded_peer, *starts), {}))
-        return compute_distances(groups, excluded_peer).keys() - {excluded_peer}
+    def _can_reach(self, starts: Collection[str], targets: Collection[str], excluded_peer: str) -> bool:
+        """Return whether a path leads from one of `starts` to one of `targets` without `excluded_peer`."""
+        return self._alliance.group_graph.find_distance(starts, targets, [excluded_peer]) < math.inf
 
     def _list_senders(self, peer: str) -> set[str]:
         vote = self._votes[peer]
@@ -107,20 +100,12 @@ class ReleaseOrder:
         senders = self._list_senders(peer)
         if not any(
             (other in senders and peer in self._votes[other].pending_receivers)
-            or not senders.isdisjoint(self._find_reachable_peers(other))
+            or self._can_reach(self._votes[other].pending_receivers, senders, other)
             for other in others
             if other != peer
         ):
             return _Risk.NONE
         return _Risk.DIRECT if self._has_pending_input(peer, others) else _Risk.INDIRECT
-
-    def _find_reachable_peers(self, peer: str) -> set[str]:
-        """Return the peers that the unsent changes of `peer` can reach without returning to it."""
-        if peer not in self._reachable_peers:
-            self._reachable_peers[peer] = self._find_connected_peers(
-                self._votes[peer].pending_receivers, peer
-            )
-        return self._reachable_peers[peer]
 
     def _compute_distance(self, peer: str, others: Collection[str]) -> float:
         """Return the fewest hops from one of `others` to a neighbor whose input `peer` awaits.
@@ -128,27 +113,17 @@ class ReleaseOrder:
         A path does not pass the coordinator, which has already sent the write's own changes.
         """
         other_peers = set(others) - {peer}
-        distances = self._compute_sender_distances(peer, other_peers)
-        return min((distances[each] - 1 for each in other_peers & distances.keys()), default=math.inf)
+        return self._find_sender_distance(peer, other_peers, {peer, self._header.coordinator} - other_peers)
 
     def _has_pending_input(self, peer: str, others: Collection[str]) -> bool:
         """Return whether a change that one of `others` has not sent yet can become the input of `peer`."""
         other_peers, senders = set(others) - {peer}, self._list_senders(peer)
-        relays = self._compute_sender_distances(peer, other_peers, other_peers).keys() - {peer}
-        return any(
-            receiver in relays or (receiver == peer and other in senders)
-            for other in other_peers
-            for receiver in self._votes[other].pending_receivers
-        )
+        receivers = {other: self._votes[other].pending_receivers for other in other_peers}
+        if any(peer in receivers[other] for other in other_peers & senders):
+            return True
+        relays = set[str]().union(*receivers.values())
+        return self._find_sender_distance(peer, relays, {peer, self._header.coordinator, *others}) < math.inf
 
-    def _compute_sender_distances(
-        self, peer: str, other_peers: set[str], avoided_peers: Collection[str] = ()
-    ) -> dict[str, int]:
-        """Return the hops from `peer` on the paths through its senders that pass none of `avoided_peers`."""
-        if not other_peers:
-            return {}
-        senders = self._list_senders(peer)
-        excluded = ({peer, self._header.coordinator} - other_peers).union(avoided_peers)
-        groups = [Group(tuple(set(each.members) - excluded), {}) for each in self._alliance.groups.values()]
-        # With this group, a search from `peer` leaves only through its senders.
-        return compute_distances([*groups, Group((peer, *(senders - excluded)), {})], peer)
+    def _find_sender_distance(self, peer: str, targets: set[str], excluded_peers: set[str]) -> float:
+        """Return the fewest hops between `targets` and the senders of `peer`, without `excluded_peers`."""
+        return self._alliance.group_graph.find_distance(self._list_senders(peer), targets, excluded_peers)

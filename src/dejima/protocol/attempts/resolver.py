@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from dejima.protocol.attempts.participant import SLOW_ATTEMPT_TICKS, Participant, is_check_due
 from dejima.protocol.attempts.participant_state import ParticipantState, Phase
 from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.attempts.wide_groups import get_width_allowance
 from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
 from dejima.protocol.consensus.consensus import Consensus
 from dejima.protocol.consensus.fencing import Fencing
@@ -22,6 +23,11 @@ from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.table import TransactionTable
 
 _QUERY_INTERVAL_TICKS = 15
+
+
+def _get_allowance(participation: ParticipantState) -> int:
+    cascade = participation.cascade
+    return get_size_allowance(cascade.get_row_count()) + get_width_allowance(cascade.wide_group_size)
 
 
 @dataclass(eq=False)
@@ -54,7 +60,7 @@ class Resolver:
         """Commits wait for an attempt whose coordinator has not answered a request for a floor."""
         participation = self._attempts.participations[attempt_id]
         header = participation.header
-        is_cheap = not (header.round_trip_ms or get_size_allowance(participation.cascade.get_row_count()))
+        is_cheap = not (header.round_trip_ms or _get_allowance(participation))
         if header.may_seal_early and is_cheap and attempt_id not in self._consensus.instances:
             self._outbox.counters["early_seals"] += 1
             self._seal_attempt(participation)
@@ -70,6 +76,9 @@ class Resolver:
                 self._seal_attempt(participation)
             elif age_ticks < SLOW_ATTEMPT_TICKS or not participation.may_wait_for_others():
                 continue
+            elif participation.cascade.wide_group_size:
+                self._check_wide_attempt(participation, age_ticks)
+                continue
             elif checks_attempts and self._is_abandoned(participation, age_ticks):
                 self._seal_attempt(participation)
             if age_ticks > 0 and age_ticks % _QUERY_INTERVAL_TICKS == _QUERY_INTERVAL_TICKS - 1:
@@ -84,10 +93,18 @@ class Resolver:
             for coordinator, number in self._transactions.unacknowledged:
                 self._outbox.send(coordinator, Query(number))
 
+    def _check_wide_attempt(self, participation: ParticipantState, age_ticks: int) -> None:
+        """Contact the coordinator so rarely that it can answer all members."""
+        coordinator, number = participation.attempt_id
+        if is_due := age_ticks % get_width_allowance(participation.cascade.wide_group_size) == 0:
+            self._outbox.send(coordinator, Query(number))
+        if (is_due or coordinator in self._detector.probes) and self._is_abandoned(participation, age_ticks):
+            self._seal_attempt(participation)
+
     def _is_abandoned(self, participation: ParticipantState, age_ticks: int) -> bool:
         """Return whether the coordinator of a slow attempt is another peer that seems to have failed."""
         coordinator = participation.header.coordinator
-        allowance = get_size_allowance(participation.cascade.get_row_count())
+        allowance = _get_allowance(participation)
         round_trip_ticks = int(participation.header.round_trip_ms / 1000 / TICK_SECONDS)
         is_late = age_ticks >= 2 * round_trip_ticks
         return coordinator != self._roster.name and (

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import InitVar, dataclass
+from itertools import chain
 
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
@@ -20,6 +21,7 @@ from dejima.protocol.sequencer.apply_queue import ApplyQueue
 HEARTBEAT_SECONDS = 0.4
 
 _RETRY_TICKS = 5
+_WIDE_REQUEST_COUNT = 4
 _ANNOUNCE_TICKS = 10
 """A restarted peer answers pings this long before it serves, so that nobody still deems it unreachable."""
 _WITNESS_TIMEOUT_TICKS = 100
@@ -57,6 +59,9 @@ class Vouching:
         self._unlogged_positions: dict[str, bytes] = {}
         self._deferred_requests: list[tuple[float, Callable[[], None]]] = []
         self.heartbeat_time = self._clock.now
+        self._divided_neighbors: tuple[list[str], list[str]] = [], []
+        self._divided_version = -1
+        """The `Groups.version` of `_divided_neighbors`."""
         self._clock.add_timer(self._handle_tick, lambda: not self.is_started)
 
     def defer_request(self, deadline: float, handle_request: Callable[[], None]) -> None:
@@ -130,8 +135,31 @@ class Vouching:
         if self._fencing.is_position_verified:
             heartbeat = Heartbeat(self._fencing.encrypt_position(self._apply_queue.position))
             self._fencing.send_heartbeat(heartbeat)
-            if neighbors := self._list_neighbors() - self._detector.unreachable.keys():
-                self._outbox.send(min(neighbors), heartbeat)
+            for neighbor in chain(*self._divide_neighbors()):
+                if neighbor in self._roster.listed_peers and neighbor not in self._detector.unreachable:
+                    return self._outbox.send(neighbor, heartbeat)
+
+    def _divide_neighbors(self) -> tuple[list[str], list[str]]:
+        """Return the neighbors in narrow groups by name, and the others in a ring that starts here."""
+        if self._divided_version != self._groups.version:
+            narrow, wide = set[str](), set[str]()
+            for name, state in self._groups.states.items():
+                (wide if self._groups.records[name].definition.is_wide else narrow).update(state.neighbors)
+            ring = sorted(wide - narrow, key=lambda neighbor: (neighbor < self._roster.name, neighbor))
+            self._divided_version, self._divided_neighbors = self._groups.version, (sorted(narrow), ring)
+        return self._divided_neighbors
+
+    def _select_requested_neighbors(self) -> list[str]:
+        """Ask few members of a wide group at a time, and at first always the same ones.
+
+        When many start together, connections between all of them would delay the witnesses further.
+        """
+        listed_peers, tick = self._roster.listed_peers, self._clock.tick
+        narrow, ring = ([each for each in part if each in listed_peers] for part in self._divide_neighbors())
+        if self._was_ever_vouched and tick >= _WITNESS_TIMEOUT_TICKS + len(ring) > _WITNESS_TIMEOUT_TICKS:
+            offset = tick // _RETRY_TICKS * _WIDE_REQUEST_COUNT % len(ring)
+            ring = [each for each in ring if each not in self._replies] or ring[offset:]
+        return narrow + ring[:_WIDE_REQUEST_COUNT]
 
     def _list_neighbors(self) -> set[str]:
         members = {member for state in self._groups.states.values() for member in state.neighbors}
@@ -161,5 +189,5 @@ class Vouching:
             self._awaited_attempts = awaited
             self._fencing.vouch_for_boot()
             return
-        for neighbor in sorted(neighbors):
+        for neighbor in self._select_requested_neighbors():
             self._outbox.send(neighbor, VouchRequest(self._fencing.nonce))

@@ -21,7 +21,7 @@ from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.plan import needs_switch
-from dejima.protocol.membership.roster import Roster, compute_distances
+from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Delegate, DelegateReply, TurnGrant
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.ordering import TimestampOrder
@@ -142,7 +142,7 @@ class ContentionRouter:
         A group with a pending change has none: only a trial here shows whether a write is still shared.
         """
         if host not in self._next_hops:
-            distances = compute_distances(self._roster.alliance.groups.values(), host)
+            distances = self._roster.alliance.group_graph.compute_distances(host)
             self._next_hops[host] = {
                 name: member
                 for name, group in self._groups.states.items()

@@ -4,10 +4,11 @@ from collections import Counter
 from collections.abc import Iterable
 from itertools import islice
 
+from dejima.config.group_graph import GroupGraph
 from dejima.config.model import Group
 from dejima.model.changes import EXCLUSIVE, LockKey, LockSet
 from dejima.protocol.clock import Clock
-from dejima.protocol.membership.roster import Roster, compute_distances
+from dejima.protocol.membership.roster import Roster
 from dejima.protocol.recent import RecentMap
 
 _CONFLICTS_PER_SECOND = 4
@@ -15,12 +16,16 @@ _HOT_SECONDS = 10.0
 _MAX_INSPECTED_LOCKS = 256
 
 
-def _find_center(groups: list[Group]) -> str:
+def _find_center(groups: Iterable[Group]) -> str:
+    graph = GroupGraph(dict.fromkeys(group.members for group in groups))
+
     def rank_peer(peer: str) -> tuple[int, int, str]:
-        distances = compute_distances(groups, peer).values()
+        distances = graph.compute_distances(peer).values()
         return max(distances), sum(distances), peer
 
-    return min({member for group in groups for member in group.members}, key=rank_peer)
+    # Peers with the same groups have the same distances, so the first by name represents them.
+    memberships = sorted(graph.group_indexes.items(), reverse=True)
+    return min({tuple(indexes): peer for peer, indexes in memberships}.values(), key=rank_peer)
 
 
 class HotKeys:
@@ -67,7 +72,7 @@ class HotKeys:
         keys = self.list_unhosted_keys(locks)
         if not keys:
             return ""
-        host = _find_center(list({group.members: group for group in groups}.values()))
+        host = _find_center(groups)
         self.hosts.update(dict.fromkeys(keys, host))
         return host
 

@@ -16,7 +16,16 @@ def get_group_name(label: str) -> str:
     return label.partition(" ")[0]
 
 
+class _MemberSets(dict[str, frozenset[str]]):
+    def __missing__(self, label: str) -> frozenset[str]:
+        members = self[label] = frozenset(label.split()[1:])
+        return members
+
+
 class GroupsByLabel(dict[str, Group]):
+    def __init__(self) -> None:
+        self.member_sets = _MemberSets()
+
     def __missing__(self, label: str) -> Group:
         group = self[label] = Group(tuple(label.split()[1:]), {})
         return group

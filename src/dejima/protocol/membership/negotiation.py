@@ -27,6 +27,7 @@ from dejima.protocol.recent import RecentMap
 from dejima.protocol.sequencer.apply_queue import ApplyQueue
 
 _OFFER_INTERVAL_TICKS = 15
+_WIDE_OFFER_INTERVAL_TICKS = 75
 _OFFER_LIFETIME_TICKS = 250
 
 
@@ -101,7 +102,10 @@ class Negotiator:
                 return
             self._create_proposal(name, is_requested=False)
         proposal = self.proposals[name]
-        if sender not in proposal.offers or proposal.offers[sender].nonce != offer.nonce:
+        is_new = sender not in proposal.offers or proposal.offers[sender].nonce != offer.nonce
+        if (
+            is_new and not proposal.target.definition.is_wide
+        ):  # There, each new party would cause a broadcast.
             proposal.send_tick = min(proposal.send_tick, tick + 1)
         proposal.offers[sender], proposal.offer_ticks[sender] = offer, tick
 
@@ -181,17 +185,23 @@ class Negotiator:
             if (checksum := proposal.copy.compute_checksum()) is None:
                 return
             own, self._groups.expected[name] = replace(own, checksum=checksum), proposal.target
-        offers = {party: proposal.offers.get(party) for party in proposal.parties} | {proposal.peer: own}
-        matching = [offer for offer in offers.values() if offer and offer.fingerprint == own.fingerprint]
+        offers = (proposal.offers | {proposal.peer: own}).items()
+        matching = [
+            offer
+            for party, offer in offers
+            if offer.fingerprint == own.fingerprint and party in proposal.party_set
+        ]
         stages = [offer.stage for offer in matching if offer.checksum == own.checksum]
-        if Stage.STARTED in stages or len(stages) == len(offers):
+        if Stage.STARTED in stages or len(stages) == len(proposal.parties):
             self._groups.set_stage(name, Stage.STARTED, own.checksum)
             own = replace(own, stage=Stage.STARTED, is_requested=False)
             del self.proposals[name], self._groups.expected[name]
         elif any(offer.stage is not Stage.INITIAL for offer in matching):
             receivers = proposal.parties
             # A party that has not answered may have started the group with this peer as a member.
-            if len(matching) == len(offers) or any(offer.stage in MEMBER_STAGES for offer in matching):
+            if len(matching) == len(proposal.parties) or any(
+                offer.stage in MEMBER_STAGES for offer in matching
+            ):
                 is_member = any(offer.is_receiver_member for offer in matching)
                 stage = Stage.STOPPED if is_member else Stage.JOINING
                 self._groups.set_stage(name, stage)
@@ -273,9 +283,10 @@ class Negotiator:
     def _send_offer(self, proposal: Proposal, offer: GroupOffer, receivers: tuple[str, ...]) -> None:
         if offer == proposal.offer and self._clock.tick < proposal.send_tick:
             return
-        proposal.offers[self._roster.name], proposal.send_tick = (
-            offer,
-            self._clock.tick + _OFFER_INTERVAL_TICKS,
+        is_wide = proposal.target.definition.is_wide
+        proposal.offers[self._roster.name] = offer
+        proposal.send_tick = self._clock.tick + (
+            _WIDE_OFFER_INTERVAL_TICKS if is_wide else _OFFER_INTERVAL_TICKS
         )
         for receiver in sorted(receivers):
             if receiver != self._roster.name:

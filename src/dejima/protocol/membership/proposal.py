@@ -33,6 +33,11 @@ class Proposal:
     differences: list[str] | None = None
     """The driver sets this after a refusal."""
 
+    party_set: frozenset[str] = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.party_set = frozenset(self.parties)
+
     @property
     def offer(self) -> GroupOffer:
         return self.offers[self.peer]
@@ -47,7 +52,7 @@ class Proposal:
         ]
 
     def collect_nonces(self) -> dict[str, int]:
-        return {party: offer.nonce for party, offer in self.offers.items() if party in self.parties}
+        return {party: offer.nonce for party, offer in self.offers.items() if party in self.party_set}
 
     def find_leader(self) -> str | None:
         """Return the party that supplies the rows and coordinates the switch, once that is clear."""

@@ -1,26 +1,6 @@
 """Who a node is, and which other nodes exist."""
 
-from collections import deque
-from collections.abc import Iterable
-
-from dejima.config.model import Alliance, Group
-
-
-def compute_distances(groups: Iterable[Group], start: str) -> dict[str, int]:
-    """Return the hop count from `start` to each peer that `groups` connect it to."""
-    neighbours: dict[str, list[str]] = {}
-    for group in groups:
-        for member in group.members:
-            neighbours.setdefault(member, []).extend(group.members)
-    distances = {start: 0}
-    frontier = deque([start])
-    while frontier:
-        peer = frontier.popleft()
-        for neighbour in neighbours.get(peer, ()):
-            if neighbour not in distances:
-                distances[neighbour] = distances[peer] + 1
-                frontier.append(neighbour)
-    return distances
+from dejima.config.model import Alliance
 
 
 class Roster:
