@@ -250,8 +250,29 @@ def test_lock_covers_a_string_that_is_cast_twice(connect):
     assert is_label_blocked(connect, "1, '7', NULL")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lock has the value before rounding")
-def test_lock_covers_an_untyped_parameter_that_another_use_rounds(connect):
-    sql = b"SELECT id FROM label WHERE CAST(id AS real) = $1 AND id = $1"
-    assert connect("b").pgconn.exec_params(sql, [b"16777217"]).status == ExecStatus.TUPLES_OK
-    assert is_label_blocked(connect, "16777216, '', NULL")
+@pytest.mark.parametrize("path", ["parse_and_bind", "unnamed", "named", "sql_bind", "sql_execute"])
+@pytest.mark.parametrize(
+    ("first_use", "blocked_keys"), [("CAST(id AS real) = $1", [True, True]), ("id >= $1", [False, True])]
+)
+def test_lock_covers_an_untyped_parameter_that_another_use_rounds(connect, path, first_use, blocked_keys):
+    reader, sql = connect("b"), f"SELECT id FROM label WHERE {first_use} AND id = $1"
+    name = b"" if path == "unnamed" else b"p"
+    reader.execute(f"PREPARE p AS {sql}" if path.startswith("sql") else "SELECT 1")
+    for _ in range(2):  # The second transaction has the cached types.
+        if path == "parse_and_bind":
+            result = reader.pgconn.exec_params(sql.encode(), [b"16777217"])
+        elif path == "sql_execute":
+            result = reader.pgconn.exec_(b"EXECUTE p(16777217)")
+        else:
+            if path != "sql_bind":
+                reader.execute("DEALLOCATE ALL")
+                reader.pgconn.prepare(name, sql.encode())
+            result = reader.pgconn.exec_prepared(name, [b"16777217"])
+        assert result.status == ExecStatus.TUPLES_OK
+        assert [is_label_blocked(connect, f"{key}, '', NULL") for key in (16777216, 16777217)] == blocked_keys
+        reader.execute("COMMIT; BEGIN")
+
+
+def test_invalid_statement_with_a_repeated_parameter_has_the_servers_error(connect):
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        connect("b").execute("SELECT id FROM label WHERE code = %(c)s OR missing = %(c)s", {"c": "a"})

@@ -65,6 +65,9 @@ class Backend(Protocol):
     def prepare_client_statement(self, sql: str) -> Any:
         """Like `prepare_rule`, for `execute_client_statement`. Refuse what a client may not do."""
 
+    def resolve_parameters(self, statement: Any, parameters: dict[str, Any]) -> dict[str, Any]:
+        """Return equivalent parameters of a client's `statement`, with the values that the database sees."""
+
     def begin_trial(self, base: Sequence[Any]) -> None:
         """Open a transaction and replay `base` in it."""
 

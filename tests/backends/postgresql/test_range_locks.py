@@ -189,6 +189,40 @@ def test_range_conflicts_only_with_its_own_rows(member, verb, condition, column,
     assert [have_conflict(locks, write.locks) for write in writes] == [True, False]
 
 
+@pytest.mark.parametrize(
+    ("condition", "value", "row", "is_narrow"),
+    [
+        ("single = :p AND id = :p", "16777217", "(id, single) VALUES (16777216, 16777216)", False),
+        ("id <> :p AND kind = CAST(:p AS text)", "007", "(id, kind) VALUES (1, '7')", True),
+        (
+            "day = :p AND local >= :p",
+            "2024-06-01 12:00",
+            "(id, day, local) VALUES (1, '2024-06-01', '2024-06-01')",
+            False,
+        ),
+        ("kind = :p AND label = :p", "a", "(id, kind, label) VALUES (1, 'a', 'a')", True),
+        ("id = ANY(:p) AND whole = ANY(:p)", "[1, 2]", "(id, whole) VALUES (1, 2)", True),
+        (
+            "instant <= :p AND instant >= :p",
+            "2024-06-01T12:00:00Z",
+            "(id, instant) VALUES (1, '2024-06-01 12:00Z')",
+            True,
+        ),
+    ],
+)
+def test_lock_covers_a_string_parameter_with_several_uses(member, condition, value, row, is_narrow):
+    query, insertion = (
+        Statement(f"SELECT id FROM item WHERE {condition}", {"p": value}),
+        f"INSERT INTO item {row}",
+    )
+    assert len(member.run_statements(insertion, query).steps[0].results[1].rows) == 1
+    locks = member.run_statements(query).locks
+    assert have_conflict(locks, member.run_statements(insertion).locks)
+    if is_narrow:
+        other_insertion = "INSERT INTO item (id, kind, instant) VALUES (9, 'z', '2000-01-01 00:00Z')"
+        assert not have_conflict(locks, member.run_statements(other_insertion).locks)
+
+
 def test_text_range_under_a_linguistic_collation_locks_the_table(member):
     assert ("item",) in member.run_statements("SELECT 1 FROM item WHERE linguistic < 'b'").locks
 

@@ -13,6 +13,7 @@ from dejima.backends.postgresql.apply.store import PostgresqlStore
 from dejima.backends.postgresql.catalog.schema import MemberSchema
 from dejima.backends.postgresql.catalog.view_inspector import PostgresqlViewInspector
 from dejima.backends.postgresql.errors import UNDEFINED_TABLE, ServerError, build_busy_error, translate_error
+from dejima.backends.postgresql.inferred_types import resolve_repeated_parameters
 from dejima.backends.postgresql.input_limit import OversizedRowError, OversizedStatements
 from dejima.backends.postgresql.plan_choice import PlanChooser
 from dejima.backends.postgresql.reader import PostgresqlReader
@@ -144,6 +145,11 @@ class PostgresqlBackend:
         check_client_sql(sql, self._schema.system_functions)
         self.store.sequences.observe_sql(sql)
         return build_query(sql, needs_custom_plan=self._needs_custom_plan(sql))
+
+    def resolve_parameters(self, statement: Query, parameters: dict[str, Any]) -> dict[str, Any]:
+        if not statement.repeated_indexes:
+            return parameters
+        return resolve_repeated_parameters(self._pool, statement, parameters)
 
     def build_hash_sql(self, columns: Sequence[str]) -> str:
         return f"pg_catalog.hashtext(CAST(ROW({', '.join(columns)}) AS pg_catalog.text)) & 65535"

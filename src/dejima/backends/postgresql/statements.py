@@ -46,6 +46,10 @@ class Query(Struct):
     """None unless the statement is known to write nothing."""
     needs_custom_plan: bool = False
     """See `PlanChooser`."""
+    repeated_indexes: Sequence[int] = ()
+    """The indexes in `keys` of the parameters with several uses."""
+    inferred_oids: dict[tuple[int, ...], list[int]] = {}
+    """The server's parameter types, by the declared ones. See `resolve_repeated_parameters`."""
 
     def is_independent_of(self, operations: Sequence[Operation], start: int) -> bool:
         """Return whether it may run without `operations[start:]`. `audit_scope` must be current."""
@@ -57,10 +61,17 @@ class Query(Struct):
 
 def build_query(sql: str, *, needs_custom_plan: bool = False) -> Query:
     numbers: dict[str, int] = {}
-    text = replace_parameters(
-        sql, POSTGRESQL_SYNTAX, lambda name: f" ${numbers.setdefault(name, len(numbers) + 1)}"
+    repeated_indexes = set[int]()
+
+    def number_parameter(name: str) -> str:
+        if name in numbers:
+            repeated_indexes.add(numbers[name] - 1)
+        return f" ${numbers.setdefault(name, len(numbers) + 1)}"
+
+    text = replace_parameters(sql, POSTGRESQL_SYNTAX, number_parameter)
+    return Query(
+        text, tuple(numbers), needs_custom_plan=needs_custom_plan, repeated_indexes=sorted(repeated_indexes)
     )
-    return Query(text, tuple(numbers), needs_custom_plan=needs_custom_plan)
 
 
 def describe_query(connection: Connection, query: Query) -> Command:

@@ -5,14 +5,15 @@ import math
 from binascii import a2b_hex, b2a_hex
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from datetime import UTC, datetime
+from dataclasses import dataclass
+from datetime import UTC, date, datetime
 from decimal import Decimal
 from functools import lru_cache
 from typing import Any
 
 from psycopg.postgres import types
 
-from dejima.backends.postgresql.orderings import UTC_NAMES
+from dejima.backends.postgresql.orderings import UTC_NAMES, TypedValue
 from dejima.config.model import ColumnType
 from dejima.engine.refusals import StepError
 from dejima.model.values import decode_tagged_value
@@ -39,6 +40,13 @@ _NUMBER_TYPES = {ColumnType.INTEGER, ColumnType.FLOAT, ColumnType.DECIMAL}
 _WHOLE_SECOND_LENGTH = len("2000-01-01T00:00:00")
 _INSTANT_CACHE_SIZE = 256
 _COLUMN_TYPES = {types[name].oid: kind for kind, names in _TYPE_NAMES.items() for name in names}
+
+
+@dataclass(frozen=True)
+class OpaqueText:
+    """An untyped argument whose value at the server is unknown. A comparison with it locks the table."""
+
+    text: str
 
 
 def _decode_numeric(text: bytes) -> int | str:
@@ -124,6 +132,8 @@ def _encode_value(value: Any) -> tuple[int, bytes | None]:
         return UNKNOWN_OID, value.encode()
     if value is None:
         return UNKNOWN_OID, None
+    if type(value) in (TypedValue, OpaqueText, date):  # See `resolve_repeated_parameters`.
+        return _encode_value(str(value) if type(value) is date else value.text)
     if type(value) is bool:
         return BOOL_OID, b"t" if value else b"f"
     if type(value) is bytes:

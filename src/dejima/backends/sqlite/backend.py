@@ -166,6 +166,9 @@ class SqliteBackend:
         check_casts(sql)
         return self._prepare_statement(sql, is_client_sql=True)
 
+    def resolve_parameters(self, statement: InspectedStatement, parameters: dict[str, Any]) -> dict[str, Any]:
+        return parameters
+
     def _prepare_statement(self, sql: str, *, is_client_sql: bool) -> InspectedStatement:
         try:
             self.define_named_views(sql)

@@ -223,7 +223,7 @@ class SqlExecutor:
                 )
         except StatementError as error:
             raise StepError(error.code, error.message, status=Status.INVALID) from None
-        return template, parameters
+        return template, backend.resolve_parameters(template.plan.prepared, parameters)
 
     def execute_statement(self, statement: Statement) -> tuple[StatementResult, str, list[ViewWrite]]:
         """Run client SQL. Return its result, its target and, for a shared table, the requested writes."""

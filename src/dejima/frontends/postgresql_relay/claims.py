@@ -5,9 +5,9 @@ from dataclasses import dataclass
 from dejima.backends.postgresql.sessions.calls import BATCHES_SQL
 from dejima.backends.postgresql.sessions.encodings import is_ambiguous
 from dejima.backends.postgresql.sessions.planning import SessionPlanner
+from dejima.backends.postgresql.wire_values import OPAQUE_VALUE, ValueDecoder
 from dejima.frontends.postgresql_relay.channel import Channel
 from dejima.frontends.postgresql_relay.commands import Command, get_result_formats
-from dejima.frontends.postgresql_relay.values import OPAQUE_VALUE, ValueDecoder
 from dejima.model.changes import LockSet
 from dejima.rules.locks.claims import Claim
 from dejima.sql import wire

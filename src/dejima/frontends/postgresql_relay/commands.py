@@ -8,11 +8,11 @@ from msgspec import Struct
 from dejima.backends.postgresql.sessions.encodings import encode_losslessly
 from dejima.backends.postgresql.sessions.guard import build_unsupported_error
 from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
+from dejima.backends.postgresql.wire_values import UNKNOWN_FORMAT
 from dejima.frontends import limits
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.connection import SqlConnection
 from dejima.frontends.pgwire.errors import FatalError
-from dejima.frontends.postgresql_relay.values import UNKNOWN_FORMAT
 from dejima.sql import wire
 from dejima.sql.tokens import fold_name, is_blank
 

@@ -83,7 +83,7 @@ class Dispatcher:
         self.transaction: Transaction | None = None
         self.may_write = False
         """The statement of the last command may write."""
-        self.statements = PreparedStatements(channel)
+        self.statements = PreparedStatements(channel, state.descriptions)
         self.committer = Committer(context, channel, state)
         self.sequence_logger = SetSequenceLogger(context.service, channel)
         self._hot_rows = HotRowWriter(context.service, channel, state, self.statements, self.committer)
@@ -418,7 +418,10 @@ class Dispatcher:
         needs_locks = transaction is not None and statement.kind not in _ENDING_KINDS
         if is_bound and (needs_locks or statement.assignments or statement.outcome_key):
             execution.values = await self.statements.decode_arguments(
-                command, execution.prepared, state.database
+                command,
+                execution.prepared,
+                state.database,
+                lambda: transaction and transaction.locks.get_position(),
             )
         if command.portal_name is not None and (statement.assignments or statement.outcome_key):
             if not is_bound:
@@ -546,7 +549,7 @@ class Dispatcher:
             state.is_customized |= statement.kind is Kind.DATA
         if statement.kind is Kind.UTILITY:
             if statement.prepared_name is not None:
-                self.statements.record_statement(statement, state.database)
+                await self.statements.record_statement(statement, state.database)
             if statement.changes_objects:
                 state.views.expire_names()
                 if self._backend.role:  # Before PostgreSQL 15.9, DISCARD ALL returns to the peer's role.

@@ -12,6 +12,7 @@ from typing import Any
 from psycopg.postgres import types
 
 from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
+from dejima.backends.postgresql.wire_values import ENCODABLE_OIDS, ValueDecoder, encode_row
 from dejima.frontends.pgwire.errors import check_outcome
 from dejima.frontends.postgresql_relay.channel import Channel
 from dejima.frontends.postgresql_relay.commands import get_result_formats, unpack_type_oids
@@ -19,7 +20,6 @@ from dejima.frontends.postgresql_relay.commit import Committer
 from dejima.frontends.postgresql_relay.idempotency import is_transcript
 from dejima.frontends.postgresql_relay.prepared import Execution, PreparedStatements
 from dejima.frontends.postgresql_relay.state import SessionState
-from dejima.frontends.postgresql_relay.values import ENCODABLE_OIDS, ValueDecoder, encode_row
 from dejima.model.transactions import Statement, Status, TransactionRequest
 from dejima.runtime.service import SessionService
 from dejima.sql import wire
@@ -48,7 +48,7 @@ class HotRowWriter:
 
     async def try_write(self, execution: Execution) -> bool:
         """Commit `execution` and send its response, or return False if it must run in the backend."""
-        if execution.statement.keyword not in _TAGS or execution.prepared.declared_types:
+        if execution.statement.keyword not in _TAGS:
             return False
         key = await self._state.key.fetch_value()
         if not await self._needs_trial(execution, key):

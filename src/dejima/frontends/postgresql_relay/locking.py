@@ -9,10 +9,10 @@ from typing import Any, NoReturn
 from dejima.backends.postgresql.sessions.calls import FIND_WAITER_SQL
 from dejima.backends.postgresql.sessions.database import SessionDatabase
 from dejima.backends.postgresql.sessions.planning import PlannedQuery
+from dejima.backends.postgresql.wire_values import OPAQUE_VALUE, ValueDecoder
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.errors import SqlError, convert_refusal
 from dejima.frontends.postgresql_relay.channel import Channel
-from dejima.frontends.postgresql_relay.values import OPAQUE_VALUE, ValueDecoder
 from dejima.model.changes import READ, WRITE, LockSet, merge_locks
 from dejima.model.spans import is_box, replace_boxes
 from dejima.model.transactions import Outcome, Refusal

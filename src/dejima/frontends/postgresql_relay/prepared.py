@@ -1,6 +1,6 @@
 """Tracks which statement each of a backend's prepared statements and portals would run."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from msgspec import Struct
@@ -15,6 +15,7 @@ from dejima.backends.postgresql.sessions.statements import (
     SessionStatement,
     build_outcome_query,
 )
+from dejima.backends.postgresql.wire_values import LITERAL_OIDS, OPAQUE_VALUE, UNKNOWN_OIDS, ValueDecoder
 from dejima.frontends import limits
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.errors import SqlError, check_limit
@@ -26,16 +27,13 @@ from dejima.frontends.postgresql_relay.commands import (
     replace_sql,
     unpack_type_oids,
 )
-from dejima.frontends.postgresql_relay.values import OPAQUE_VALUE, ValueDecoder
 from dejima.sql import wire
-from dejima.sql.functions import split_names
 
 _CLOSE_STATEMENT = SessionStatement(Kind.UTILITY)
-_EXACT_TYPES = split_names(
-    "bigint bool boolean date decimal int int2 int4 int8 integer numeric smallint text timestamp timestamptz"
-    " uuid varchar"
-)
-"""A parameter of one of these types keeps the digits of an integer argument, or rejects it."""
+_MAX_DESCRIPTION_COUNT = 256
+
+Descriptions = dict[tuple[str, bytes, object], bytes]
+"""The server's parameter types of new statements, by text, declared types and classifier version."""
 
 
 class Prepared(Struct, eq=False):
@@ -49,8 +47,6 @@ class Prepared(Struct, eq=False):
     is_described: bool = False
     has_view_text: bool = False
     """The server's statement includes the definitions of shared tables."""
-    declared_types: frozenset[str] = frozenset()
-    """The tokens of the parameter types, if SQL PREPARE has created it."""
 
 
 class Execution(Struct, gc=False):
@@ -70,13 +66,14 @@ _CURSOR = Prepared("", SessionStatement(keyword="fetch", is_repeatable=False), N
 class PreparedStatements:
     """An entry changes only after the server has accepted the change."""
 
-    def __init__(self, channel: Channel) -> None:
+    def __init__(self, channel: Channel, descriptions: Descriptions) -> None:
         self._channel = channel
         self._backend = channel.backend
         self._statements: dict[bytes, Prepared] = {}
         self.portals: dict[bytes, Prepared] = {}
         self.portal_values: dict[bytes, list[Any]] = {}
         """The parameters of the portals that the peer needs again at a separate Execute."""
+        self._descriptions = descriptions
 
     def resolve_command(self, command: Command, database: SessionDatabase) -> Prepared:
         """Return what `command` concerns, or raise `StepError` if a client may not send it."""
@@ -107,10 +104,13 @@ class PreparedStatements:
             raise build_unsupported_error(
                 f"EXECUTE cannot run {statement.prepared_name}; send its text instead"
             )
+        pairs = zip(
+            statement.execute_arguments or (), unpack_type_oids(prepared.parameter_types), strict=False
+        )
         return replace(
             inner,
             keyword=statement.keyword,
-            execute_arguments=statement.execute_arguments if prepared.declared_types <= _EXACT_TYPES else [],
+            execute_arguments=[token if type_oid in LITERAL_OIDS else "" for token, type_oid in pairs],
             assignments=statement.assignments,
             is_unmanaged=False,
             may_write=inner.may_write or statement.may_write,
@@ -168,16 +168,14 @@ class PreparedStatements:
             if name.startswith(b"P"):
                 self.portal_values.pop(name[1:], None)
 
-    def record_statement(self, statement: SessionStatement, database: SessionDatabase) -> None:
+    async def record_statement(self, statement: SessionStatement, database: SessionDatabase) -> None:
         """Follow a successful PREPARE, DEALLOCATE or DISCARD ALL."""
         if statement.keyword == "prepare":
             inner = database.classify_statement(statement.query)
-            self._statements[self._encode_name(statement)] = Prepared(
-                statement.query,
-                inner,
-                database,
-                database.classifier_version,
-                declared_types=statement.declared_types,
+            name = self._encode_name(statement)
+            parameter_types = await self._fetch_parameter_types(wire.build_message(b"D", b"S%b\0" % name))
+            self._statements[name] = Prepared(
+                statement.query, inner, database, database.classifier_version, parameter_types, True
             )
         elif statement.prepared_name:
             self._statements.pop(self._encode_name(statement), None)
@@ -188,20 +186,56 @@ class PreparedStatements:
         return self._statements.get(name) is prepared
 
     async def decode_arguments(
-        self, command: Command, prepared: Prepared, database: SessionDatabase
+        self,
+        command: Command,
+        prepared: Prepared,
+        database: SessionDatabase,
+        on_snapshot: Callable[[], object],
     ) -> list[Any]:
-        """Return the values that `command` binds. This may ask the server for their types."""
+        """Return the values that `command` binds. `on_snapshot` is called before any request for their types.
+
+        An untyped parameter with one use has the type of that use, as the lock plan assumes. With several
+        uses, only the server knows which one decides the type, and so the value that the others see.
+        """
         if command.arguments is None:
             return []
         decoder = ValueDecoder(database.planner.enum_oids, self._backend.codec)
-        values = decoder.decode_arguments(command.arguments, unpack_type_oids(prepared.parameter_types))
-        needs_types = bool(prepared.declared_types) or OPAQUE_VALUE in values
-        if prepared.is_described or command.sql is not None or not needs_types or not prepared.sql:
+        type_oids = unpack_type_oids(prepared.parameter_types)
+        values = decoder.decode_arguments(command.arguments, type_oids)
+        repeated_indexes = prepared.statement.repeated_parameter_indexes
+        if prepared.is_described or not prepared.sql or not (repeated_indexes or OPAQUE_VALUE in values):
             return values
-        await self._channel.run_calls(wire.build_message(b"D", b"S%b\0" % (command.statement_name or b"")))
-        prepared.parameter_types = self._backend.descriptions[0][wire.HEADER.size :]
+        if not any(
+            index >= len(type_oids) or type_oids[index] in UNKNOWN_OIDS
+            for index, value in enumerate(values)
+            if value is OPAQUE_VALUE or (index in repeated_indexes and value is not None)
+        ):
+            return values
+        on_snapshot()
+        prepared.parameter_types = await self._describe_parameters(command, prepared)
         prepared.is_described = True
-        return await self.decode_arguments(command, prepared, database)
+        return decoder.decode_arguments(command.arguments, unpack_type_oids(prepared.parameter_types))
+
+    async def _describe_parameters(self, command: Command, prepared: Prepared) -> bytes:
+        """A named statement keeps the types of its Parse, which may precede a change of the schema."""
+        call = wire.build_message(b"D", b"S%b\0" % (command.statement_name or b""))
+        if command.sql is None and command.statement_name:
+            return await self._fetch_parameter_types(call)
+        key = prepared.sql, prepared.parameter_types, prepared.classifier_version
+        if (parameter_types := self._descriptions.get(key)) is None:
+            if command.sql is not None:  # Its Parse message has the text after `replace_sql`.
+                sql = command.messages[wire.HEADER.size :].split(b"\0", 2)[1]
+                call = wire.build_description_call(sql, prepared.parameter_types)
+            parameter_types = await self._fetch_parameter_types(call)
+            if len(self._descriptions) >= _MAX_DESCRIPTION_COUNT:
+                self._descriptions.clear()
+            if len(prepared.sql) <= MAX_INLINE_SQL_BYTES:
+                self._descriptions[key] = parameter_types
+        return parameter_types
+
+    async def _fetch_parameter_types(self, description_call: bytes) -> bytes:
+        await self._channel.run_calls(description_call)
+        return self._backend.descriptions[0][wire.HEADER.size :]
 
     def _check_limits(self, sql_length: int) -> None:
         """Bound the memory of named statements and portals, before one of `sql_length` is added."""

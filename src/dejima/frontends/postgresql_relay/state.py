@@ -17,7 +17,7 @@ from dejima.frontends.postgresql_relay.channel import Channel
 from dejima.frontends.postgresql_relay.commands import is_true_parameter, unpack_type_oids
 from dejima.frontends.postgresql_relay.idempotency import IdempotencyKey
 from dejima.frontends.postgresql_relay.pooled_settings import PooledSettings
-from dejima.frontends.postgresql_relay.prepared import Execution
+from dejima.frontends.postgresql_relay.prepared import Descriptions, Execution
 from dejima.frontends.postgresql_relay.views import TemporaryViews
 from dejima.model.changes import LockSet
 from dejima.runtime.service import SessionService
@@ -70,6 +70,8 @@ class SessionState:
         self.last_transaction_id = ""
         self.modes_by_options: dict[str, Modes] = {}
         """By the options of BEGIN and SET TRANSACTION."""
+        self.descriptions: Descriptions = {}
+        """Like the modes, they depend on the search path and on temporary objects."""
         self.setting_names: set[str] = set()
         """Those that the client has set, apart from those of `is_neutral_setting`."""
         self.commit_locks: LockSet = {}
@@ -132,6 +134,7 @@ class SessionState:
 
     def forget_modes(self) -> None:
         self.modes_by_options.clear()
+        self.descriptions.clear()
         self._has_uncommitted_modes = True
 
     def forget_uncommitted(self, *, ends_transaction: bool) -> None:
@@ -142,6 +145,7 @@ class SessionState:
     def forget_uncommitted_modes(self, *, ends_transaction: bool) -> None:
         if self._has_uncommitted_modes:
             self.modes_by_options.clear()
+            self.descriptions.clear()
             self._has_uncommitted_modes = not ends_transaction
 
     async def has_permanent_relation(self, sql_names: list[str]) -> bool:

@@ -25,6 +25,7 @@ from dejima.backends.postgresql.sessions.guard import build_unsupported_error
 from dejima.backends.postgresql.sessions.held_cursors import FILL_SQL
 from dejima.backends.postgresql.sessions.planning import PlannedQuery
 from dejima.backends.postgresql.sessions.statements import DEFERRED_WORK, Kind, SessionStatement
+from dejima.backends.postgresql.wire_values import OPAQUE_VALUE
 from dejima.engine.backend import Operation, ViewWrite
 from dejima.engine.chunks.encoding import MAX_UNPACKED_COUNT, OperationLog
 from dejima.engine.chunks.memory import MemoryBudget
@@ -49,7 +50,6 @@ from dejima.frontends.postgresql_relay.locking import Parameters, TransactionLoc
 from dejima.frontends.postgresql_relay.migration import Migration
 from dejima.frontends.postgresql_relay.prepared import Execution, Prepared, PreparedStatements
 from dejima.frontends.postgresql_relay.state import Modes, SessionState
-from dejima.frontends.postgresql_relay.values import OPAQUE_VALUE
 from dejima.model.changes import LockSet, merge_locks
 from dejima.model.transactions import StatementResult, Status
 from dejima.runtime.service import SessionService

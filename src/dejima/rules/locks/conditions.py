@@ -30,16 +30,9 @@ class _Membership(NamedTuple):
     matches_null: bool = False
 
 
-def _find_mixed_parameters(root: exp.Expr) -> set[str | int]:
-    """Return the keys of the parameters that have several uses, unless all are casts to one type."""
-    cast_types: dict[str | int, set[str | int]] = {}
-    for node in root.find_all(exp.Placeholder):
-        parent = node.parent
-        while isinstance(parent, exp.Paren):
-            parent = parent.parent
-        cast_type = parent.to.sql() if isinstance(parent, exp.Cast) else id(node)
-        cast_types.setdefault(get_parameter_key(node), set()).add(cast_type)
-    return {key for key, types in cast_types.items() if len(types) > 1}
+def _cast_term(term: Term, data_type: exp.DataType, dialect: Dialect) -> Term:
+    domain = dialect.get_domain(Column("", data_type.sql(dialect.grammar_name)))
+    return term._replace(domains=term.domains | {domain.name}) if isinstance(term, Bound) and domain else None
 
 
 def _find_inequalities(condition: exp.Expr) -> Iterator[tuple[exp.Expr, exp.Expr, type[exp.Expr]]]:
@@ -69,8 +62,6 @@ class ConditionAnalyzer:
         self._graph = graph
         self._names = names
         self._dialect = dialect
-        self._mixed_parameters: dict[int, tuple[exp.Expr, set[str | int]]] = {}
-        """By the `id` of a syntax tree. The reference to the tree prevents the reuse of its `id`."""
 
     def resolve_term(self, node: exp.Expr, scope: Scope) -> Term:
         match node:
@@ -97,21 +88,8 @@ class ConditionAnalyzer:
                 columns = self.subqueries[id(node)].columns
                 return self._graph.create_union([columns[0][1]]) if len(columns) == 1 else None
             case exp.Cast() if self._dialect.has_typed_casts and not node.to.expressions:
-                return self._cast_term(self.resolve_term(node.this, scope), node.to)
+                return _cast_term(self.resolve_term(node.this, scope), node.to, self._dialect)
         return None
-
-    def _cast_term(self, term: Term, data_type: exp.DataType) -> Term:
-        """Another use of a parameter may decide its type, and so the result of its cast to text."""
-        domain = self._dialect.get_domain(Column("", data_type.sql(self._dialect.grammar_name)))
-        if not (isinstance(term, Bound) and domain):
-            return None
-        if domain.name in ("text", "character"):
-            if id(root := data_type.root()) not in self._mixed_parameters:
-                self._mixed_parameters[id(root)] = root, _find_mixed_parameters(root)
-            _, mixed_keys = self._mixed_parameters[id(root)]
-            if any(isinstance(value, Parameter) and value.key in mixed_keys for value in term.values):
-                return None
-        return term._replace(domains=term.domains | {domain.name})
 
     def _resolve_elements(self, array: exp.Expr, scope: Scope) -> list[Term]:
         """Return the terms of the elements of a PostgreSQL array."""
@@ -124,7 +102,8 @@ class ConditionAnalyzer:
                 return [self.resolve_term(element, scope) for element in array.expressions]
             case exp.Cast(to=exp.DataType(expressions=[exp.DataType(expressions=[]) as element_type])):
                 return [
-                    self._cast_term(term, element_type) for term in self._resolve_elements(array.this, scope)
+                    _cast_term(term, element_type, self._dialect)
+                    for term in self._resolve_elements(array.this, scope)
                 ]
         return [None]
 

@@ -1,6 +1,7 @@
 """Classifies a client's statement by its tokens. The server runs the original text."""
 
 import re
+from collections import Counter
 from collections.abc import Collection, Sequence
 from enum import Enum, auto
 from itertools import pairwise
@@ -111,8 +112,8 @@ class SessionStatement(Struct):
     """The statement that PREPARE, EXECUTE or DEALLOCATE names, or "" for all."""
     execute_arguments: list[str] | None = None
     """The token of each argument of EXECUTE, or "" for any other expression."""
-    declared_types: frozenset[str] = frozenset()
-    """The tokens of the parameter types of a PREPARE."""
+    repeated_parameter_indexes: frozenset[int] = frozenset()
+    """N - 1 for each `$N` that has several uses."""
     plan: Any = None
     """Whatever the planner derived from `query`."""
     outcome_key: str = ""
@@ -144,6 +145,7 @@ _QUERY_KEYWORDS = _WRITE_KEYWORDS | split_names("( select table values with")
 _EFFECT_KEYWORDS = split_names("analyse analyze discard listen notify unlisten")
 _WRITE_TOKEN_KEYWORDS = split_names("analyse analyze do lock notify vacuum")
 _UNREPEATABLE_KEYWORDS = split_names("close copy deallocate discard fetch move prepare")
+_PARAMETER_PATTERN = re.compile(r"\$[0-9]{1,99}")
 _LITERAL_PATTERN = re.compile(
     r"""["'0-9](?:(?<=")([^"]*+")|(?<=')[^']*+'|(?<=[0-9])(?<![\w$\x80-\U0010ffff].)[0-9]*+)"""
 )
@@ -271,6 +273,10 @@ class StatementClassifier:
             raise build_unsupported_error("identifiers with Unicode escapes are not supported")
         names = statement.names = statement.names.union(
             word for word, text in zip(words, texts, strict=True) if text[0] not in "'$0123456789"
+        )
+        use_counts = Counter(int(text[1:]) - 1 for text in texts if _PARAMETER_PATTERN.fullmatch(text))
+        statement.repeated_parameter_indexes = frozenset(
+            key for key, count in use_counts.items() if count > 1
         )
         statement.shared_tables = names & self._shared_tables
         statement.holds_locks |= not names.isdisjoint(_ROW_VERSION_NAMES)
@@ -505,7 +511,6 @@ def _add_control_command(statement: SessionStatement, tokens: Tokens) -> None:
         statement.prepared_name = tokens.get_name(1)
         query_start = min(tokens.find_token(2, "as") + 1, end)
         statement.query = tokens.get_text(query_start, end)
-        statement.declared_types = frozenset(tokens[index] for index in range(2, query_start - 1)) - {*"(,)"}
     elif keyword == "deallocate":
         statement.prepared_name = "" if tokens[end - 1] == "all" else tokens.get_name(end - 1)
     elif keyword == "discard":

@@ -26,9 +26,10 @@ _INTEGER_SIZES = {types[f"int{size}"].oid: size for size in (2, 4, 8)}
 _INTEGER_OIDS = set(_INTEGER_SIZES)
 _TEXT_OIDS = {types[name].oid for name in ("text", "varchar", "bpchar")}
 _UUID_OID, _DATE_OID = types["uuid"].oid, types["date"].oid
-_UNKNOWN_OIDS = {0, 705}
-_LITERAL_OIDS = _INTEGER_OIDS | _TEXT_OIDS | _UNKNOWN_OIDS | {_UUID_OID, _DATE_OID, types["numeric"].oid}
-_ARRAY_OIDS = {types[oid].array_oid for oid in _LITERAL_OIDS - _UNKNOWN_OIDS}
+UNKNOWN_OIDS = {0, 705}
+LITERAL_OIDS = _INTEGER_OIDS | _TEXT_OIDS | UNKNOWN_OIDS | {_UUID_OID, _DATE_OID, types["numeric"].oid}
+"""A parameter of one of these types keeps the digits of an integer, or rejects it."""
+_ARRAY_OIDS = {types[oid].array_oid for oid in LITERAL_OIDS - UNKNOWN_OIDS}
 _ARRAY_HEADER = struct.Struct("!iiIii")
 _EPOCH = date(2000, 1, 1)
 _TIME_EPOCH = datetime(2000, 1, 1)
@@ -106,9 +107,9 @@ class ValueDecoder:
         formats = _expand_formats(formats, len(values))
         if len(type_oids) < len(values):
             type_oids = [*type_oids, *[0] * len(values)]
-        return list(map(self._decode_value, values, type_oids, formats))
+        return list(map(self.decode_value, values, type_oids, formats))
 
-    def _decode_value(self, data: bytes | None, type_oid: int, is_binary: int) -> Any:
+    def decode_value(self, data: bytes | None, type_oid: int, is_binary: int) -> Any:
         if data is None:
             return None
         if is_binary == UNKNOWN_FORMAT:
@@ -121,7 +122,7 @@ class ValueDecoder:
                 return TypedValue(types[type_oid].name, text)
             if not is_binary and (normalize_text := _TEXT_NORMALIZERS.get(type_oid)):
                 return normalize_text(data.decode(self._codec))
-            if type_oid in (_TEXT_OIDS if is_binary else _LITERAL_OIDS) or type_oid in self._enum_oids:
+            if type_oid in (_TEXT_OIDS if is_binary else LITERAL_OIDS) or type_oid in self._enum_oids:
                 return data.decode(self._codec)
             if type_oid in _ARRAY_OIDS:
                 return self._decode_array(data) if is_binary else self._decode_text_array(data, type_oid)
@@ -144,4 +145,4 @@ class ValueDecoder:
         if dimension_count > 1 or element_oid in _ARRAY_OIDS:
             return OPAQUE_VALUE
         elements, _ = wire.unpack_values(wire.COUNT.pack(length) + data[_ARRAY_HEADER.size :], 0)
-        return [self._decode_value(element, element_oid, 1) for element in elements]
+        return [self.decode_value(element, element_oid, 1) for element in elements]
