@@ -27,6 +27,7 @@ LAYERS = [
     {"server", "client", "proofs"},
     {"frontends", "replication"},
     {"runtime"},
+    {"receipts"},
     {"storage", "certificates"},
     {"protocol"},
     {"backends"},

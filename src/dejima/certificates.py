@@ -7,10 +7,11 @@ import ipaddress
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
+from functools import lru_cache
 from typing import NamedTuple
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
@@ -131,10 +132,47 @@ def issue_credentials(
     return Credentials(certificate, private_key)
 
 
+def sign_content(credentials: Credentials, content: bytes) -> bytes:
+    """`content` must begin with a prefix that names its purpose."""
+    return _load_private_key(credentials.private_key).sign(content, ec.ECDSA(hashes.SHA256()))
+
+
+def _is_signature_valid(key: CertificatePublicKeyTypes, content: bytes, signature: bytes) -> bool:
+    if isinstance(key, ec.EllipticCurvePublicKey):
+        with suppress(InvalidSignature):
+            key.verify(signature, content, ec.ECDSA(hashes.SHA256()))
+            return True
+    return False
+
+
+class NodeCertificate:
+    """A certificate that one of the authorities has issued. It may have expired or been replaced since."""
+
+    def __init__(self, certificate: bytes, authority_certificates: bytes) -> None:
+        try:
+            authorities = x509.load_pem_x509_certificates(authority_certificates)
+        except ValueError:
+            raise CertificateError("the authority's file has no PEM certificate") from None
+        try:
+            loaded = x509.load_pem_x509_certificate(certificate)
+            [name] = loaded.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+            self.name, self.expiry_time = str(name.value), loaded.not_valid_after_utc
+            self._key = loaded.public_key()
+        except (ValueError, UnsupportedAlgorithm, x509.InvalidVersion):
+            raise CertificateError("the signer's certificate is malformed") from None
+        for authority in authorities:
+            with suppress(ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm):
+                loaded.verify_directly_issued_by(authority)
+                return
+        raise CertificateError(f"the certificate of {self.name!r} was not issued by this authority")
+
+    def has_signed(self, content: bytes, signature: bytes) -> bool:
+        return _is_signature_valid(self._key, content, signature)
+
+
 def sign_document(authority: Credentials, content: bytes) -> bytes:
     """Return the signature's length in one byte, the signature and `content`."""
-    key = _load_private_key(authority.private_key)
-    signature = key.sign(_DOCUMENT_PREFIX + content, ec.ECDSA(hashes.SHA256()))
+    signature = sign_content(authority, _DOCUMENT_PREFIX + content)
     return len(signature).to_bytes() + signature + content
 
 
@@ -143,10 +181,8 @@ def verify_document(authority_certificates: bytes, document: bytes) -> bytes:
     offset = 1 + int.from_bytes(document[:1])
     signature, content = document[1:offset], document[offset:]
     for certificate in x509.load_pem_x509_certificates(authority_certificates):
-        if isinstance(key := certificate.public_key(), ec.EllipticCurvePublicKey):
-            with suppress(InvalidSignature):
-                key.verify(signature, _DOCUMENT_PREFIX + content, ec.ECDSA(hashes.SHA256()))
-                return content
+        if _is_signature_valid(certificate.public_key(), _DOCUMENT_PREFIX + content, signature):
+            return content
     raise CertificateError("the signature is not that of the alliance's authority")
 
 
@@ -207,6 +243,7 @@ def _parse_host(host: str) -> x509.GeneralName:
         return x509.DNSName(host)
 
 
+@lru_cache(maxsize=2)
 def _load_private_key(private_key: bytes) -> ec.EllipticCurvePrivateKey:
     try:
         key = serialization.load_pem_private_key(private_key, password=None)

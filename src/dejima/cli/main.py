@@ -21,6 +21,7 @@ from dejima.cli import (
     maintenance,
     member,
     nodes,
+    receipt,
     reconfigure,
     simulate,
     status,
@@ -54,6 +55,7 @@ app.command("reconfigure")(reconfigure.reconfigure_nodes)
 app.add_typer(alliance.app, name="alliance")
 app.add_typer(group.app, name="group")
 app.add_typer(member.app, name="member")
+app.add_typer(receipt.app, name="receipt")
 app.command("verify")(verify.verify_alliance)
 app.command("diff")(diff.list_differences)
 app.add_typer(nodes.peer_app, name="peer")

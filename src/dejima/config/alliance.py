@@ -236,6 +236,9 @@ def _load_groups(document: Section, peers: Collection[str], member_sets: MemberS
                 for key, table in tables.items()
                 if "suspendable" in table.values and (names := _get_members(table, "suspendable", members))
             },
+            receipts=tuple(
+                sorted(key for key, table in tables.items() if table.get_value("receipts", bool, False))
+            ),
         )
     return groups
 
@@ -306,7 +309,7 @@ def _claim_sql_name(table: Section, sql_name: str, owners: dict[str, str]) -> No
 
 
 def _load_table(section: Section) -> SharedTable:
-    section.check_keys(("key", "columns", "writers", "suspendable"))
+    section.check_keys(("key", "columns", "writers", "suspendable", "receipts"))
     type_names = section.get_value("columns", dict[str, str])
     columns = {}
     for name, type_name in type_names.items():

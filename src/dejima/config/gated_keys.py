@@ -10,7 +10,11 @@ from dejima.errors import ConfigurationError
 def list_gated_keys(alliance: Alliance, groups: Mapping[str, Group]) -> Iterator[tuple[str, str]]:
     """Yield the path prefix and the name of each key in `KEY_LEVELS` that `alliance` uses in `groups`."""
     for name, group in groups.items():
-        for key, tables in ("writers", group.writers), ("suspendable", group.suspendable):
+        for key, tables in (
+            ("writers", group.writers),
+            ("suspendable", group.suspendable),
+            ("receipts", group.receipts),
+        ):
             yield from ((f"groups.{name}.tables.{table}.", key) for table in tables)
     if alliance.suspension is not None:
         yield "", "suspension"

@@ -4,7 +4,7 @@ from enum import StrEnum
 from functools import cached_property
 from typing import Annotated, Literal, Self
 
-from msgspec import Meta, Struct, field
+from msgspec import Meta, Struct, field, structs
 
 from dejima.config.group_graph import GroupGraph
 from dejima.config.levels import DEFAULT_PROTOCOL_LEVEL
@@ -14,6 +14,8 @@ FAILOVER_TIMEOUT_SECONDS = 3.0
 MAX_TRIAL_WORKERS = 3
 MIN_WIDE_GROUP_SIZE = 128
 """From this member count on, a group is wide: sending each member a message takes several ticks."""
+
+DEFAULT_RECEIPT_RETENTION_SECONDS = 30 * 86_400
 
 Seconds = Annotated[int, Meta(ge=1, le=10**10)]
 
@@ -56,6 +58,8 @@ class Group(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True)
     """By table, the only members that may change it, sorted. A table without an entry is open to all."""
     suspendable: dict[str, tuple[str, ...]] = {}
     """By table, the members without which it takes writes while they are suspended, sorted."""
+    receipts: tuple[str, ...] = ()
+    """The tables whose committed changes each member signs, sorted."""
 
     @property
     def is_wide(self) -> bool:
@@ -231,6 +235,7 @@ class PeerConfig(Struct, frozen=True):
     log_retention_seconds: Seconds = 129_600
     """The default covers a nightly backup, and half a day in which to finish or repeat it."""
     feed_retention_seconds: Seconds = 86_400
+    receipt_retention_seconds: Seconds = DEFAULT_RECEIPT_RETENTION_SECONDS
 
 
 class Retention(Struct, frozen=True, array_like=True):
@@ -239,6 +244,7 @@ class Retention(Struct, frozen=True, array_like=True):
     log_seconds: int
     feed_seconds: int
     result_seconds: int
+    receipt_seconds: int = DEFAULT_RECEIPT_RETENTION_SECONDS
 
     @classmethod
     def from_files(cls, settings: Settings, config: PeerConfig) -> Self:
@@ -246,9 +252,10 @@ class Retention(Struct, frozen=True, array_like=True):
             config.log_retention_seconds,
             config.feed_retention_seconds,
             settings.idempotency_retention_seconds,
+            config.receipt_retention_seconds,
         )
 
     @property
     def sweep_seconds(self) -> float:
         """The interval at which files are cleared of values that have expired or been overwritten."""
-        return max(1, min(3600, min(self.log_seconds, self.feed_seconds, self.result_seconds) / 10))
+        return max(1, min(3600, min(structs.astuple(self)) / 10))

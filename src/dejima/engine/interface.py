@@ -24,6 +24,9 @@ Lists concatenate. They are stored in logs, so they stay valid after a restart a
 trip, which turns tuples into lists.
 """
 
+ReceiptRow = tuple[str, str, bytes]
+"""(key, part, value). See `dejima.receipts.rows`."""
+
 PUTBACK_MISMATCH = "putback_mismatch"
 """The refusal code of a step after which a view does not show an incoming change."""
 
@@ -204,6 +207,10 @@ class Commit(Struct, array_like=True, omit_defaults=True, gc=False):
     """Its session ran PREPARE TRANSACTION for rows of unmanaged tables, which `operations` lacks."""
     omitted_tables: tuple[str, ...] = ()
     """The tables whose rows `table_image` may change. Their earlier feed cursors expire."""
+    shared_changes: bytes = b""
+    """An encoded list of `GroupChanges`, if it changes a shared table with `receipts`."""
+    receipt_rows: Sequence[ReceiptRow] = ()
+    """To store until `Retention.receipt_seconds` have passed. A row replaces one with its key and part."""
 
     def get_wall_timestamp(self) -> int:
         """Return the commit time that clients see, in microseconds since 1970, or 0 until decided."""
@@ -248,6 +255,12 @@ class Reader(Protocol):
 
         If the next one no longer has those changes, the refusal code is "cursor_expired".
         """
+
+    def read_feed_batches(self, after_position: int) -> list[tuple[int, bytes]]:
+        """Return the last position and the feed entry of the next few applied batches that are retained."""
+
+    def read_receipt_rows(self, keys: Sequence[str]) -> list[tuple[str, bytes]]:
+        """Return the key and the value of each `ReceiptRow` with one of `keys`, ordered by key and part."""
 
     def interrupt(self) -> None:
         """From any thread, make the running query, if any, fail with the refusal code "query_canceled"."""

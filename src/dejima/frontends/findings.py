@@ -10,6 +10,7 @@ from dejima.runtime.tls import EXPIRY_NOTICE_SECONDS
 MIN_REPORTED_VOTE_AGE_SECONDS = 1.0
 """Younger undecided votes are ordinary commits in progress."""
 MAX_LISTED_COMMITS = 5
+RECEIPT_LAG_NOTICE_SECONDS = 5
 MAX_LISTED_HOT_KEYS = 5
 """Per queue host. Every row that a contended batch writes counts as hot, so there may be thousands."""
 
@@ -70,6 +71,9 @@ def list_notices(peer: str, status: PeerStatus) -> Iterator[str]:
             f"{peer}: other members cannot change the rows of group {group}, which it shared with "
             f"the evicted {', '.join(members)}. Clean them up, and run `dejima group release`."
         )
+    for member, seconds in status.receipt_lags.items():
+        if seconds >= RECEIPT_LAG_NOTICE_SECONDS:
+            yield f"{peer}: {member} has not signed the receipt of a change that is {seconds:.0f} s old"
     for node, seconds in status.slow_nodes.items():
         yield f"{peer}: {node} is slow, with a round trip of {1000 * seconds:.0f} ms"
     for index, replica in enumerate(status.replicas):

@@ -40,6 +40,8 @@ from dejima.protocol.membership.manager import Reconfiguration
 from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.receipt_messages import ReceiptBatches, ReceiptRequest
+from dejima.protocol.receipt_port import ReceiptPort
 from dejima.protocol.recovery import RecoveredState
 from dejima.protocol.sequencer.apply_queue import ApplyQueue
 from dejima.protocol.sequencer.barrier import SnapshotBarrier
@@ -94,6 +96,7 @@ class PeerAssembly(AttemptHost):
         self._order = order = TimestampOrder(roster, clock, outbox, recovered.timestamp)
         self._apply_queue = apply_queue = ApplyQueue(clock, outbox, jobs, history, order)
         self.barrier = SnapshotBarrier(roster, outbox, fencing, groups, order, apply_queue)
+        self.receipts = ReceiptPort(roster, outbox, groups, apply_queue)
 
         digester = KeyDigester(idempotency_secret)
         self._digest_store = KeyDigestStore(
@@ -369,6 +372,8 @@ class PeerAssembly(AttemptHost):
             recovery_messages.VouchReply: self._vouching.handle_reply,
             recovery_messages.KeyDigestRequest: self._digest_store.handle_request,
             recovery_messages.KeyDigestReply: self._key_recovery.handle_reply,
+            ReceiptBatches: self.receipts.handle_message,
+            ReceiptRequest: self.receipts.handle_message,
             messages.VerifyRequest: self.barrier.handle_message,
             messages.VerifyReply: self.barrier.handle_message,
             **self._create_liveness_handlers(),

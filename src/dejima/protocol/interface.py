@@ -171,6 +171,8 @@ class PeerStatus(Struct):
     """Those that are older than a second."""
     incoming_rejections: list[RejectionCount] = []
     """The writes of other members that this one has rejected since its start, the most frequent first."""
+    receipt_lags: dict[str, float] = {}
+    """By member, the age in seconds of the oldest change whose receipt it has yet to sign."""
     release: str = ""
     protocol_level: int = 0
     """The level that is in effect at this peer."""

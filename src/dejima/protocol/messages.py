@@ -17,6 +17,7 @@ from dejima.model.changes import Row, RowChange, RowUpdate, SideEffect
 from dejima.model.transactions import MemberReplies, Refusal
 from dejima.protocol.consensus.witness_messages import WitnessMessage
 from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.receipt_messages import ReceiptMessage
 from dejima.protocol.recovery_messages import RecoveryMessage
 from dejima.protocol.reservation_messages import ReservationMessage
 from dejima.protocol.suspension_messages import SuspensionMessage
@@ -575,6 +576,7 @@ Message = (
     | CopyChunk
     | VerifyRequest
     | VerifyReply
+    | ReceiptMessage
     | RecoveryMessage
     | ReservationMessage
     | SuspensionMessage

@@ -12,6 +12,7 @@ from dejima.model.changes import LockSet
 from dejima.model.timings import Timings
 from dejima.model.transactions import Outcome, Refusal, Statement, Status, TransactionRequest
 from dejima.protocol.interface import Captured, PeerStatus, ReplyCallback
+from dejima.receipts.rows import BatchKey
 
 if TYPE_CHECKING:
     from dejima.backends.postgresql.sessions.database import SessionDatabase
@@ -157,6 +158,9 @@ class PeerService(DataService, SessionService, Protocol):
 
     def set_maintenance(self, on_finished: Callable[[str], None], *, is_enabled: bool) -> None:
         """Ask for this member's suspension, or end that. `on_finished` gets a refusal's cause, or ""."""
+
+    def request_receipt_batches(self, keys: list[BatchKey]) -> None:
+        """Ask the signers for batches that an export lacks."""
 
     def get_status(self) -> PeerStatus: ...
 

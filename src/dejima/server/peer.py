@@ -32,6 +32,7 @@ from dejima.server.node import start_driver
 from dejima.server.peer_storage import PeerStorage
 from dejima.server.primary_service import PrimaryService
 from dejima.server.process import NodeProcess
+from dejima.server.receipts import ReceiptService
 from dejima.server.reloads import Activation
 from dejima.server.scans import ChildScanRunner
 from dejima.server.service import RunningPeer
@@ -191,6 +192,9 @@ async def start_peer(
         primary.is_vouched, apis.context.queries.confirm_epoch = peer.is_ready, primary.confirm_epoch
         resources.callback(asyncio.create_task(primary.watch_disk(writer)).cancel)
         resources.callback(asyncio.create_task(driver.transport.announce_epoch(peer.is_ready)).cancel)
+    receipts = ReceiptService(process, launch, peer, driver, apis.context.queries)
+    service.compute_receipt_lags, service.on_missing_batches = receipts.compute_lags, receipts.request_batches
+    resources.callback(asyncio.create_task(receipts.keep_receipts()).cancel)
     await apis.start(launch)
     workers = None
     if launch.max_http_workers or launch.max_trial_workers:

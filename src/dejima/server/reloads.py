@@ -241,6 +241,7 @@ def _get_fixed_values(launch: Launch) -> dict[str, object]:
         values["http_workers"] = launch.peer.http_workers
         values["log_retention_seconds"] = launch.peer.log_retention_seconds
         values["feed_retention_seconds"] = launch.peer.feed_retention_seconds
+        values["receipt_retention_seconds"] = launch.peer.receipt_retention_seconds
         values["trial_workers"] = launch.peer.trial_workers
         values["attempt_placement"] = launch.peer.attempt_placement
         values["the presence of client_certificate_file"] = launch.client_certificate_file is not None

@@ -29,6 +29,7 @@ from dejima.protocol.membership.plan import Files
 from dejima.protocol.membership.suspension.state import is_suspension
 from dejima.protocol.messages import Stage
 from dejima.protocol.peer import Peer
+from dejima.receipts.rows import BatchKey
 from dejima.runtime.driver import Driver
 from dejima.server.partial_copies import compile_name_pattern, find_partial_read_refusal
 from dejima.server.verification.verifier import Verifier
@@ -82,6 +83,8 @@ class RunningPeer:
         self._next_probe_time = 0.0
         self.add_process_status: Callable[[PeerStatus], None] = lambda _: None
         self.load_migration_checker: Callable[[Alliance, Callable[[], None]], None]
+        self.compute_receipt_lags: Callable[[], dict[str, float]] = dict
+        self.on_missing_batches: Callable[[list[BatchKey]], None]
         self._commit_listeners: list[Callable[[], None]] = []
         self._announced_position = peer.position
         driver.poll_listeners.append(self._announce_commits)
@@ -281,11 +284,15 @@ class RunningPeer:
         suspensions = self._peer.reconfiguration.suspensions
         self._call_peer(lambda: suspensions.set_maintenance(on_finished, is_enabled=is_enabled))
 
+    def request_receipt_batches(self, keys: list[BatchKey]) -> None:
+        self.on_missing_batches(keys)
+
     def get_status(self) -> PeerStatus:
         self._verifier.explain_refusals()
         status = self._peer.get_status(time())
         self.add_process_status(status)
         status.database_problem = self._database.adapter.get_problem()
+        status.receipt_lags = self.compute_receipt_lags()
         writer = self._driver.writer
         status.counters["log_syncs"] = writer.sync_count
         status.counters["sent_frames"] = self._driver.transport.sent_frame_count

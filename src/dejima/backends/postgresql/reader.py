@@ -1,7 +1,8 @@
 """Queries and the change feed, on a read-only connection."""
 
+import json
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import lru_cache
 from itertools import takewhile
@@ -31,7 +32,7 @@ from dejima.backends.postgresql.statements import (
 from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.backends.postgresql.trials.transaction import ROLLBACK
 from dejima.backends.postgresql.values import UNKNOWN_OID, encode_parameters
-from dejima.engine.commits.feed import MAX_PAGE_BYTES, FeedPager
+from dejima.engine.commits.feed import MAX_PAGE_BYTES, FeedPager, take_page
 from dejima.engine.interface import CommittedChanges
 from dejima.engine.refusals import StepError, collect_result_rows
 from dejima.errors import DatabaseUnavailableError
@@ -65,6 +66,8 @@ _BATCHES_SQL = f"""SELECT position, commits FROM (
     SELECT position, commits, sum(octet_length(commits)) OVER (ORDER BY position) AS end_offset
     FROM {OWN_SCHEMA}.commits WHERE position > $1 ORDER BY 1 LIMIT 32) AS batches
 WHERE end_offset - octet_length(commits) < {MAX_PAGE_BYTES} ORDER BY 1"""
+_RECEIPT_ROWS_SQL = f"""SELECT key, value FROM {OWN_SCHEMA}.receipts
+WHERE key = ANY (ARRAY(SELECT json_array_elements_text($1::text::json))) ORDER BY key, part"""
 
 
 class _SchemaCopy(NamedTuple):
@@ -238,6 +241,16 @@ class PostgresqlReader:
             return self._feed.read_page(batches, after_position, limit, tables)
 
         return self._run_read(read_page)
+
+    def read_feed_batches(self, after_position: int) -> list[tuple[int, bytes]]:
+        return self._run_read(
+            lambda connection: take_page(
+                takewhile(self._is_reported, _read_batches(connection, after_position))
+            )
+        )
+
+    def read_receipt_rows(self, keys: Sequence[str]) -> list[tuple[str, bytes]]:
+        return self._run_read(lambda connection: connection.fetch_rows(_RECEIPT_ROWS_SQL, json.dumps(keys)))
 
     def _read_metadata(self, name: str) -> bytes:
         assert self.connection is not None

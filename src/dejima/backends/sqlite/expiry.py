@@ -20,6 +20,7 @@ MIN_FEED_SECONDS = 600
 """The feed's retention while the database cannot grow by `MIN_AVAILABLE_BYTES`."""
 
 _RESULT_TIMES_SQL = "SELECT id, stored_at FROM dejima_results WHERE id > ? ORDER BY id LIMIT ?"
+_RECEIPT_TIMES_SQL = "SELECT id, stored_at FROM dejima_receipts WHERE id > ? ORDER BY id LIMIT ?"
 _BATCH_TIMES_SQL = (
     "SELECT position, applied_at FROM dejima_commits WHERE position > ? ORDER BY position LIMIT ?"
 )
@@ -50,7 +51,7 @@ class RowExpiry(ExpiryPlanner):
     ) -> bool:
         """Take one step, and return whether it has reached its limit. All results must be indexed."""
         feed_seconds = self._limit_feed_retention(retention.feed_seconds, now)
-        step = self.plan_step(now, feed_seconds, retention.result_seconds)
+        step = self.plan_step(now, feed_seconds, retention)
         execute = self._connection.execute
 
         def list_expired_keys(sql: str, last_key: int, cutoff_time: float) -> list[int]:
@@ -62,13 +63,17 @@ class RowExpiry(ExpiryPlanner):
             _BATCH_TIMES_SQL, self._results_position, step.result_cutoff_time
         )
         feed_positions = list_expired_keys(_BATCH_TIMES_SQL, self._feed_position, step.feed_cutoff_time)
+        receipt_ids = list_expired_keys(_RECEIPT_TIMES_SQL, 0, step.receipt_cutoff_time)
+        expired = result_ids, result_positions, feed_positions, receipt_ids
         sweep_number = now // retention.sweep_seconds
-        if not (result_ids or result_positions or feed_positions):
+        if not any(expired):
             return self._eraser.erase_values(sweep_number, open_transaction)
         with open_transaction():
             if result_ids:
                 execute(_DELETE_RESULTS_SQL, (result_ids[-1],))
                 execute(_SET_EXPIRY_TIME_SQL, (step.encode_expiry_time(),))
+            if receipt_ids:
+                execute("DELETE FROM dejima_receipts WHERE id <= ?", (receipt_ids[-1],))
             if feed_positions:
                 execute(_DELETE_FEED_SQL, {"last": feed_positions[-1], "entry": EXPIRED_ENTRY})
             if result_positions:
@@ -76,7 +81,7 @@ class RowExpiry(ExpiryPlanner):
         self._feed_position = max(feed_positions, default=self._feed_position)
         self._results_position = max(result_positions, default=self._results_position)
         is_erasing = self._eraser.erase_values(sweep_number, open_transaction)  # It may need the freed pages.
-        return is_erasing or step.max_row_count in map(len, (result_ids, result_positions, feed_positions))
+        return is_erasing or step.max_row_count in map(len, expired)
 
     def _limit_feed_retention(self, feed_seconds: int, now: float) -> int:
         if feed_seconds <= MIN_FEED_SECONDS or not self._lacks_space():

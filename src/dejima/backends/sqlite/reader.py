@@ -1,9 +1,10 @@
 """Queries and the change feed, on a read-only connection."""
 
+import json
 import math
 import time
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import cached_property, lru_cache
 from typing import Any
 
@@ -23,7 +24,7 @@ from dejima.backends.sqlite.triggers import (
     create_shared_view,
     list_named_views,
 )
-from dejima.engine.commits.feed import FeedPager
+from dejima.engine.commits.feed import FeedPager, take_page
 from dejima.engine.interface import CommittedChanges
 from dejima.engine.origin import ORIGIN_FUNCTION
 from dejima.engine.refusals import MAX_RESULT_BYTES, StepError, collect_result_rows
@@ -41,6 +42,10 @@ _MAX_REPEATED_SAMPLE_SECONDS = 0.01
 """The format of a column that is mostly NULL takes longer to find, and is cached."""
 
 ReaderArguments = tuple[str, str, Catalog, SharedViews]
+
+_BATCHES_SQL = "SELECT position, commits FROM dejima_commits WHERE position > ? ORDER BY position"
+_RECEIPT_ROWS_SQL = """SELECT key, value FROM dejima_receipts
+WHERE key IN (SELECT value FROM json_each(?)) ORDER BY key, part"""
 
 
 class SqliteReader:
@@ -245,10 +250,22 @@ class SqliteReader:
     def read_changes(
         self, after_position: int, limit: int, tables: frozenset[str] = frozenset()
     ) -> list[CommittedChanges]:
-        sql = "SELECT position, commits FROM dejima_commits WHERE position > ? ORDER BY position"
+        with self._select_rows(_BATCHES_SQL, after_position) as batches:
+            return self._feed.read_page(batches, after_position, limit, tables)
+
+    def read_feed_batches(self, after_position: int) -> list[tuple[int, bytes]]:
+        with self._select_rows(_BATCHES_SQL, after_position) as batches:
+            return take_page(batches)
+
+    def read_receipt_rows(self, keys: Sequence[str]) -> list[tuple[str, bytes]]:
+        with self._select_rows(_RECEIPT_ROWS_SQL, json.dumps(keys)) as rows:
+            return list(rows)
+
+    @contextmanager
+    def _select_rows(self, sql: str, parameter: str | int) -> Iterator[Iterator[Any]]:
         cursor = self._connection.cursor()
         try:
-            return self._feed.read_page(cursor.execute(sql, (after_position,)), after_position, limit, tables)
+            yield cursor.execute(sql, (parameter,))
         except (StepError, *STATEMENT_ERRORS) as error:
             raise self.build_error(error) from None
         finally:

@@ -24,6 +24,7 @@ PROTOCOL_TABLES = (
     "dejima_commits",
     "dejima_format",
     "dejima_metadata",
+    "dejima_receipts",
     "dejima_results",
 )
 DEFINITIONS_SQL = """SELECT sql FROM sqlite_schema

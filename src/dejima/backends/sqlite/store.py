@@ -57,6 +57,10 @@ CREATE TABLE IF NOT EXISTS dejima_commits (
 CREATE TABLE IF NOT EXISTS dejima_results (
     id INTEGER PRIMARY KEY, key TEXT NOT NULL UNIQUE, stored_at REAL NOT NULL, result BLOB NOT NULL
 );
+CREATE TABLE IF NOT EXISTS dejima_receipts (
+    id INTEGER PRIMARY KEY, key TEXT NOT NULL, part TEXT NOT NULL, value BLOB NOT NULL,
+    stored_at REAL NOT NULL, UNIQUE (key, part)
+);
 CREATE TABLE IF NOT EXISTS {ABSENT_MEMBER_TABLE} (
     name TEXT PRIMARY KEY, reason TEXT NOT NULL
 ) WITHOUT ROWID"""
@@ -65,6 +69,7 @@ _SET_METADATA_SQL = "INSERT OR REPLACE INTO dejima_metadata VALUES (?, ?)"
 _INSERT_BATCH_SQL = "INSERT INTO dejima_commits VALUES (?, ?, ?, ?, ?, ?)"
 _INSERT_POSITION_SQL = f"{_INSERT_BATCH_SQL} ON CONFLICT DO NOTHING"
 _INSERT_RESULT_SQL = "INSERT OR REPLACE INTO dejima_results (key, stored_at, result) VALUES (?, ?, ?)"
+_INSERT_RECEIPT_SQL = "INSERT OR REPLACE INTO dejima_receipts VALUES (NULL, ?, ?, ?, ?)"
 _MARK_INDEXED_SQL = """UPDATE dejima_commits SET indexed_position = position
 WHERE position = (SELECT max(position) FROM dejima_commits)"""
 
@@ -227,6 +232,8 @@ class SqliteStore:
             )
             if is_indexed:
                 self._index_results([(key, now, result) for key, result in results])
+            if receipt_rows := [(*row, now) for commit in commits for row in commit.receipt_rows]:
+                self._connection.executemany(_INSERT_RECEIPT_SQL, receipt_rows)
         self._end_offset = end_offset
         if is_indexed:
             self._unindexed_results.clear()

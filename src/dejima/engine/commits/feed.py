@@ -12,6 +12,7 @@ from msgspec import Raw, Struct, msgpack, structs
 
 from dejima.engine.chunks.encoding import split_rows
 from dejima.engine.commits.metadata import FEED_SCHEMAS
+from dejima.engine.commits.shared_changes import SharedCommit, decode_group_changes
 from dejima.engine.interface import Commit, CommittedChanges, Operations
 from dejima.engine.refusals import StepError
 from dejima.engine.waiting import yield_if_due
@@ -41,6 +42,7 @@ class _Entry(Struct, array_like=True):
     timestamp: int | None
     delegated_origins: dict[int, str] | None
     omitted_tables: list[str] = []
+    shared_changes: bytes = b""
 
 
 _decode_head = msgpack.Decoder(_OperationHead).decode
@@ -86,7 +88,8 @@ def _create_entry(commit: Commit) -> tuple[Any, ...]:
         return split_operations(commit, events), commit.get_wall_timestamp(), None, omitted_tables
     if commit.chunks or len(commit.operations) > MAX_FEED_ROW_COUNT:
         return _create_bounded_entry(commit, MAX_ENTRY_BYTES)
-    return split_operations(commit, commit.operations), commit.get_wall_timestamp(), commit.delegated_origins
+    entry = split_operations(commit, commit.operations), commit.get_wall_timestamp(), commit.delegated_origins
+    return (*entry, (), commit.shared_changes) if commit.shared_changes else entry
 
 
 def _create_bounded_entry(commit: Commit, max_bytes: int) -> tuple[Any, ...]:
@@ -106,7 +109,7 @@ def _create_bounded_entry(commit: Commit, max_bytes: int) -> tuple[Any, ...]:
     for table, rows in _iterate_encoded_operations(commit) if row_counts else ():
         operations += map(Raw.copy, rows) if table in row_counts else [None] * len(rows)
     steps = {name: list(filter(None, each)) for name, each in split_operations(commit, operations).items()}
-    return steps, commit.get_wall_timestamp(), commit.delegated_origins, omitted_tables
+    return steps, commit.get_wall_timestamp(), commit.delegated_origins, omitted_tables, commit.shared_changes
 
 
 def _iterate_encoded_operations(commit: Commit) -> Iterator[tuple[str, list[Raw]]]:
@@ -203,10 +206,31 @@ def decode_batches(
             return
 
 
+def take_page(batches: Iterable[Any]) -> list[tuple[int, bytes]]:
+    """Return the first (last position, feed entry) pairs of `batches`, up to `MAX_PAGE_BYTES`."""
+    page, byte_count = [], 0
+    for batch in batches:
+        page.append(batch)
+        if (byte_count := byte_count + len(batch[1])) >= MAX_PAGE_BYTES:
+            break
+    return page
+
+
+def decode_shared_commits(batches: Iterable[tuple[int, bytes]], position: int) -> Iterator[SharedCommit]:
+    """Yield the commits after `position` that have `shared_changes`. Expired ones are skipped."""
+    for last_position, encoded in batches:
+        entries = _decode_entries(encoded)
+        for entry_position, entry in enumerate(entries, last_position - len(entries) + 1):
+            if entry_position > position and isinstance(entry, _Entry) and entry.shared_changes:
+                yield SharedCommit(
+                    entry_position, entry.timestamp or 0, decode_group_changes(entry.shared_changes)
+                )
+
+
 def _decode_entry(position: int, entry: Any) -> CommittedChanges:
     if isinstance(entry, dict):  # Format version 1.
         return CommittedChanges(position, entry)
-    transactions, timestamp, delegated_origins, _ = structs.astuple(entry)
+    transactions, timestamp, delegated_origins, *_ = structs.astuple(entry)
     origins: dict[str, Any] = {
         match[0]: (delegated_origins or {}).get(int(match["index"] or 0), match["coordinator"])
         for match in map(_ATTEMPT_ID_PATTERN.fullmatch, transactions)

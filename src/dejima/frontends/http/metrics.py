@@ -123,6 +123,15 @@ class PeerCollector(Collector):
         yield _create_family(GaugeMetricFamily, "node_reachable", "0 if it stopped answering.", "node", nodes)
         nodes = {name: name in status.slow_nodes for name in sorted(names.union(status.slow_nodes))}
         yield _create_family(GaugeMetricFamily, "node_slow", "1 if it answers slowly.", "node", nodes)
+        if signers := {
+            name
+            for group in service.alliance.get_groups(service.name).values()
+            if group.receipts
+            for name in group.members
+        }.union(status.receipt_lags):
+            lags = {name: status.receipt_lags.get(name, 0.0) for name in sorted(signers - {service.name})}
+            description = "Age of the oldest change that it has yet to sign."
+            yield _create_family(GaugeMetricFamily, "receipt_lag_seconds", description, "member", lags)
         if suspension := service.alliance.suspension:
             suspended = {*status.suspended_members, *[service.name] * (status.state == "suspended")}
             names = suspended.union(members.intersection(suspension.members))

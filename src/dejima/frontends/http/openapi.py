@@ -20,6 +20,8 @@ from dejima.frontends.http.responses import HTTP_STATUS_CODES, RefusalBody
 from dejima.frontends.timelines import TimelineBody
 from dejima.model.transactions import Status
 from dejima.protocol.interface import PeerStatus
+from dejima.receipts.document import Receipt
+from dejima.receipts.export import ReceiptQuery
 
 Json = dict[str, Any]
 
@@ -37,6 +39,7 @@ BODY_TYPES = (
     TimingsBody,
     ReleaseBody,
     MaintenanceBody,
+    Receipt,
 )
 STATUS_DESCRIPTIONS = {
     Status.COMMITTED: "Durable and visible at every affected peer.",
@@ -92,6 +95,24 @@ def _describe_data_paths() -> Json:
             "Compare the members' copies of this peer's groups, by default all of them.",
             read_refusals | {200: _describe_body("The result for each shared table.", VerificationBody)},
             {"name": "group", "in": "query", "schema": {"type": "array", "items": {"type": "string"}}},
+        ),
+        "/v1/receipts": _describe_path(
+            "exportReceipt",
+            "Get the changes of one transaction with a member's signature.",
+            read_refusals
+            | {
+                200: _describe_body("The receipt.", Receipt),
+                404: _describe_body("None exists yet.", RefusalBody),
+            },
+            *(
+                {
+                    "name": name,
+                    "in": "query",
+                    "required": name in ("transaction_id", "signer"),
+                    "schema": {"type": "integer" if name == "offset" else "string"},
+                }
+                for name in ReceiptQuery.__struct_fields__
+            ),
         ),
         "/v1/release": _describe_path(
             "releaseGroup",

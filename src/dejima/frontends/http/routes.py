@@ -11,6 +11,7 @@ from dejima.frontends.http import bodies
 from dejima.frontends.http.changes import ChangeFeed
 from dejima.frontends.http.exchange import Request, RequestHandler, Responder
 from dejima.frontends.http.openapi import encode_description
+from dejima.frontends.http.receipts import send_receipt
 from dejima.frontends.http.responses import (
     NOT_FOUND_HEAD,
     OK_HEAD,
@@ -43,6 +44,7 @@ class PeerRouter(Router):
             TIMELINE_PREFIX: (b"GET", READ_ACCESS, self._send_timeline),
             b"/v1/changes": (b"GET", READ_ACCESS, ChangeFeed(context).open_stream),
             b"/v1/verify": (b"GET", READ_ACCESS, VerifyEndpoint(context).start_verification),
+            b"/v1/receipts": (b"GET", READ_ACCESS, partial(send_receipt, context)),
             b"/v1/release": (b"POST", WRITE_ACCESS, self._release_group),
             b"/v1/maintenance": (b"POST", WRITE_ACCESS, self._set_maintenance),
             b"/metrics": (b"GET", READ_ACCESS, partial(self._probe_first, self._send_metrics)),

@@ -199,7 +199,7 @@ class Participant:
                 missed_keys = collect_missed_keys(
                     self._groups, participation.cascade.list_propagated_changes()
                 )
-            self._attempts.prepare_revision(participation, lead_seconds, missed_keys)
+            self._attempts.prepare_revision(participation, self._groups, lead_seconds, missed_keys)
             if participation.phase is not Phase.PREPARED:
                 return  # A worker gets the revision, and then votes, once the sequencer has made it durable.
         checksums = {}

@@ -7,9 +7,11 @@ from itertools import takewhile
 from dejima.model.transactions import Outcome
 from dejima.protocol.attempts.participant_state import Execution, Failure, ParticipantState, Phase, Revision
 from dejima.protocol.attempts.prepared_sessions import PrepareCallback
+from dejima.protocol.attempts.receipt_changes import encode_shared_changes
 from dejima.protocol.attempts.revision_drafts import RevisionDraft, create_draft
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
+from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.state import MissedKeysByGroup
 from dejima.protocol.messages import Header
@@ -111,13 +113,21 @@ class AttemptTable(ABC):
     def _discard_revisions(self, participation: ParticipantState) -> None: ...
 
     def prepare_revision(
-        self, participation: ParticipantState, lead_seconds: float, missed_keys: MissedKeysByGroup | None
+        self,
+        participation: ParticipantState,
+        groups: Groups,
+        lead_seconds: float,
+        missed_keys: MissedKeysByGroup | None,
     ) -> None:
         """Log the current execution. The vote must wait until the record is durable."""
         execution = participation.execution
         assert execution is not None
         draft, outcomes = create_draft(participation, execution, lead_seconds)
         draft.missed_keys = missed_keys
+        if groups.receipt_groups:
+            draft.commit.shared_changes = encode_shared_changes(
+                groups, participation, execution, draft.commit
+            )
         if participation.revisions or participation.predecessors:
             draft.min_proposal = self.get_min_proposal(participation)
         self._save_draft(participation, draft, outcomes)

@@ -93,6 +93,8 @@ class Groups:
         """Called after a member of a group has been suspended or resumed."""
         self.lock_keys: dict[str, LockKey] = {}
         """Of the groups with a suspendable member. Writes lock them for reading, and its switches wait."""
+        self.receipt_groups: dict[str, dict[str, tuple[str, ...]]] = {}
+        """The column names of the tables with receipts, for each group that has one."""
         self.switching_groups: frozenset[str] = frozenset()
         """This peer has voted for a suspension or a resumption in these, which others may already use."""
         for record in records.values():
@@ -106,6 +108,7 @@ class Groups:
         self.unstarted.discard(name)
         self.repaired.discard(name)
         self.lock_keys.pop(name, None)
+        self.receipt_groups.pop(name, None)
         if record.stage is Stage.LEFT:
             self.states.pop(name, None)
             self.unverified.discard(name)
@@ -117,6 +120,10 @@ class Groups:
             self.unstarted.add(name)
         if self._needs_lock_key(record.definition):
             self.lock_keys[name] = create_lock_key(name)
+        if tables := record.definition.receipts:
+            self.receipt_groups[name] = {
+                each: tuple(record.definition.tables[each].columns) for each in tables
+            }
 
     def _create_state(self, record: GroupRecord) -> GroupState:
         name, definition = self._roster.name, record.definition

@@ -2,7 +2,12 @@
 
 import math
 
-from dejima.backends.postgresql.catalog.queries import COMMITS_TABLE, OWN_SCHEMA, RESULTS_TABLE
+from dejima.backends.postgresql.catalog.queries import (
+    COMMITS_TABLE,
+    OWN_SCHEMA,
+    RECEIPTS_TABLE,
+    RESULTS_TABLE,
+)
 from dejima.backends.postgresql.connection import Connection
 from dejima.backends.postgresql.lock_timeouts import execute_with_lock_timeout
 from dejima.config.model import Retention
@@ -28,12 +33,16 @@ WITH RECURSIVE expired (position, batch_count) AS (
     DELETE FROM {RESULTS_TABLE} WHERE ctid = ANY (ARRAY(SELECT ctid FROM {RESULTS_TABLE}
         WHERE stored_at >= $3::float8 AND stored_at < $4::float8 ORDER BY stored_at LIMIT $5))
     RETURNING stored_at
+), receipts AS (
+    DELETE FROM {RECEIPTS_TABLE} WHERE ctid = ANY (ARRAY(SELECT ctid FROM {RECEIPTS_TABLE}
+        WHERE stored_at < $7::float8 ORDER BY stored_at LIMIT $5))
+    RETURNING 1
 ), recorded AS (
     INSERT INTO {OWN_SCHEMA}.metadata SELECT '{RESULT_EXPIRY_TIME}', $6::bytea WHERE EXISTS (TABLE results)
     ON CONFLICT (name) DO UPDATE SET value = excluded.value
 )
 SELECT (TABLE last_expired), CASE count(*) WHEN $5 THEN max(stored_at) ELSE $4::float8 END,
-    set_config('synchronous_commit', 'off', true)
+    (SELECT count(*) = $5 FROM receipts), set_config('synchronous_commit', 'off', true)
 FROM results"""
 
 
@@ -50,11 +59,20 @@ class RowExpiry(ExpiryPlanner):
 
     def expire_rows(self, connection: Connection, now: float, retention: Retention) -> bool:
         """Take one step, and return whether more rows may be due."""
-        step = self.plan_step(now, retention.feed_seconds, retention.result_seconds)
+        step = self.plan_step(now, retention.feed_seconds, retention)
         feed_range = self._min_position, step.feed_cutoff_time
         result_range = self._min_stored_time, step.result_cutoff_time
         call = connection.bind_values(
-            _EXPIRY_SQL, *feed_range, *result_range, step.max_row_count, step.encode_expiry_time()
+            _EXPIRY_SQL,
+            *feed_range,
+            *result_range,
+            step.max_row_count,
+            step.encode_expiry_time(),
+            step.receipt_cutoff_time,
         )
-        [(self._min_position, self._min_stored_time, _)] = execute_with_lock_timeout(connection, call)[0]
-        return bool(self._min_position > feed_range[0] or self._min_stored_time < result_range[1])
+        [(self._min_position, self._min_stored_time, has_receipts, _)] = execute_with_lock_timeout(
+            connection, call
+        )[0]
+        return bool(
+            has_receipts or self._min_position > feed_range[0] or self._min_stored_time < result_range[1]
+        )

@@ -19,7 +19,12 @@ from dejima.backends.postgresql.apply.replay import ROW_COUNT_MISMATCH, Replayer
 from dejima.backends.postgresql.apply.sequences import SequenceTracker
 from dejima.backends.postgresql.apply.statistics import StatisticsRefresher
 from dejima.backends.postgresql.attachment import Attachment
-from dejima.backends.postgresql.catalog.queries import COMMITS_TABLE, OWN_SCHEMA, RESULTS_TABLE
+from dejima.backends.postgresql.catalog.queries import (
+    COMMITS_TABLE,
+    OWN_SCHEMA,
+    RECEIPTS_TABLE,
+    RESULTS_TABLE,
+)
 from dejima.backends.postgresql.catalog.tables import StoredTable
 from dejima.backends.postgresql.connection import START_TIME_SQL, Connection, NoReplyError
 from dejima.backends.postgresql.errors import DEADLOCK_DETECTED, QUERY_CANCELED, ServerError, describe_cause
@@ -57,6 +62,9 @@ _INSERT_POSITION_SQL = f"{_INSERT_BATCH_SQL} ON CONFLICT (position) DO NOTHING"
 _INSERT_RESULTS_SQL = f"""INSERT INTO {RESULTS_TABLE}
 SELECT decode(key, 'base64'), $1, decode(value, 'base64') FROM json_each_text($2)
 ON CONFLICT (key_digest) DO UPDATE SET stored_at = excluded.stored_at, result = excluded.result"""
+_INSERT_RECEIPTS_SQL = f"""INSERT INTO {RECEIPTS_TABLE}
+SELECT row ->> 0, row ->> 1, $1, decode(row ->> 2, 'base64') FROM jsonb_array_elements($2) AS rows (row)
+ON CONFLICT (key, part) DO UPDATE SET stored_at = excluded.stored_at, value = excluded.value"""
 _RESULTS_SQL = f"""SELECT key_digest, result FROM {RESULTS_TABLE}
 WHERE key_digest = ANY (ARRAY(SELECT decode(json_array_elements_text($1), 'base64')))"""
 _STATE_SQL = f"""
@@ -190,6 +198,9 @@ class PostgresqlStore:
         statements = [batch_statement]
         if results:
             statements.append((_INSERT_RESULTS_SQL, [b"%r" % now, json.encode(results)]))
+        for commit in commits:
+            if commit.receipt_rows:
+                statements.append((_INSERT_RECEIPTS_SQL, [b"%r" % now, json.encode(commit.receipt_rows)]))
         self.running_position = position
         if not is_prepared and commit_in_session is not None and commit_in_session(statements):
             self._state, self.running_position = state, None

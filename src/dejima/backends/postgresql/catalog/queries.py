@@ -11,6 +11,7 @@ VIEW_ANCHOR = f"{OWN_SCHEMA}.shared_table"
 """An empty type on which every shared table depends. Dropping it drops them in all sessions."""
 CREATE_VIEW_ANCHOR = f"CREATE TYPE {VIEW_ANCHOR} AS ENUM ()"
 COMMITS_TABLE, RESULTS_TABLE = f"{OWN_SCHEMA}.commits", f"{OWN_SCHEMA}.results"
+RECEIPTS_TABLE = f"{OWN_SCHEMA}.receipts"
 TEMPORAL_FOREIGN_KEY = "period"
 """The `contype` in `CONSTRAINTS` of a foreign key with PERIOD, which equal keys do not describe."""
 

@@ -45,6 +45,12 @@ It also ends a connection that stops reading a long result, so it is not for sca
 """
 _WRITER_LOCK_TIMEOUT = "2s"
 _METADATA_SQL = f"CREATE TABLE {OWN_SCHEMA}.metadata (name text PRIMARY KEY, value bytea NOT NULL)"
+_RECEIPTS_SQL = f"""CREATE TABLE {queries.RECEIPTS_TABLE} (
+    key text COLLATE "C", part text COLLATE "C", stored_at float8 NOT NULL, value bytea NOT NULL,
+    PRIMARY KEY (key, part)
+);
+ALTER TABLE {queries.RECEIPTS_TABLE} ALTER value SET STORAGE EXTERNAL;
+CREATE INDEX ON {queries.RECEIPTS_TABLE} (stored_at)"""
 _TABLES_SQL = f"""
 CREATE SCHEMA {OWN_SCHEMA};
 CREATE TABLE {OWN_SCHEMA}.format AS SELECT {FORMAT_VERSION} AS version;
@@ -121,6 +127,8 @@ def install_objects(session: Session, schema: MemberSchema, peer: str) -> None:
             raise FormatVersionError(f"schema {OWN_SCHEMA}", version, FORMAT_VERSION)
         if session.execute(f"SELECT WHERE to_regclass('{OWN_SCHEMA}.metadata') IS NULL").rowcount:
             session.execute(_METADATA_SQL)
+        if session.execute(f"SELECT WHERE to_regclass('{queries.RECEIPTS_TABLE}') IS NULL").rowcount:
+            session.execute(_RECEIPTS_SQL)
         if session.execute(f"SELECT WHERE to_regtype('{VIEW_ANCHOR}') IS NULL").rowcount:
             session.execute(CREATE_VIEW_ANCHOR)
         session.execute(CREATE_MARKERS_SQL)

@@ -1,0 +1,1 @@
+"""Signed evidence of the changes that each member has committed. Start at `keeper.py`."""
