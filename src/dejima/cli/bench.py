@@ -164,6 +164,9 @@ def run_gimlet(
         list[str] | None,
         Option(metavar="KIND:FLEET:AT:SECONDS", help="Like --fault, with --suspension. Repeatable."),
     ] = None,
+    receipts: Annotated[
+        bool, Option("--receipts", help="Have the members sign each change of a ride.")
+    ] = False,
     delay_ms: DelayMs = DEFAULT_DELAY_MS,
     round_trip_ms: RoundTripMs = 0,
     bucket_ms: BucketMs = 1000,
@@ -193,6 +196,7 @@ def run_gimlet(
         sql_fraction,
         rides_per_vehicle,
         suspension_timeout_seconds=SUSPENSION_TIMEOUT_SECONDS if suspension else 0.0,
+        has_receipts=receipts,
     )
     load = Load(
         rate,

@@ -66,6 +66,8 @@ class GimletParameters(Struct, frozen=True, tag_field="name", tag="gimlet"):
     """If set, the only operations are the production profile's bookings at the dispatcher of this number."""
     suspension_timeout_seconds: float = 0.0
     """If not 0, fleets are suspendable from the tariff and the airport, and claims avoid absent ones."""
+    has_receipts: bool = False
+    """The members sign the changes of rides."""
 
     def __post_init__(self) -> None:
         if self.profile is Profile.PRODUCTION and self.database is not DatabaseKind.POSTGRESQL:

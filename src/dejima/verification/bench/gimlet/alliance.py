@@ -76,6 +76,9 @@ class _RegionGenerator:
         self.region = region
         self.is_production = parameters.profile is Profile.PRODUCTION
         self.tables = PRODUCTION_TABLES if self.is_production else TABLES
+        if parameters.has_receipts:
+            names = self.tables.keys() & {"ride", "request", "assignment"}
+            self.tables = self.tables | {name: self.tables[name] | {"receipts": True} for name in names}
         row_counts = (
             topology.RIDERS_PER_APP,
             parameters.rides_per_vehicle,
