@@ -8,21 +8,13 @@ Usage: python -m benchmarks.dispatcher [--skip-locked] [--fleets 60] [--cores 8]
 
 import math
 import os
-import tempfile
 import time
-from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
-import tomli_w
 import typer
 
-from dejima.tools.cluster import get_postgresql_directory, start_nodes, stop_cluster, wait_until_ready
-from dejima.tools.manifest import read_manifest
-from dejima.tools.placement import place_cluster
-from dejima.verification.bench.benchmarks import generate_directory
+from benchmarks.split_cluster import list_loaded_dispatchers, read_cpu_seconds, start_split_cluster
 from dejima.verification.bench.display import require_verified, save_report
 from dejima.verification.bench.gimlet.topology import FULL_VEHICLE_COUNT
 from dejima.verification.bench.history import read_history
@@ -36,10 +28,9 @@ from dejima.verification.bench.parameters import (
     read_parameters,
 )
 from dejima.verification.bench.report import Report, summarize_history
-from dejima.verification.bench.runs import SETUP_TIMEOUT_SECONDS, create_report
+from dejima.verification.bench.runs import create_report
 from dejima.verification.bench.workload import Shard
 
-DISPATCHER_HOST, OTHER_HOST = "dispatcher", "others"
 RATE_FACTOR = 1.15
 MAX_FAILURE_COUNT = 2
 """One stall of the machine can fail a rate that the dispatcher sustains."""
@@ -49,60 +40,6 @@ COLD_RATE = 100
 RATE_PER_PROCESS = 1000
 BOOKABLE_FRACTION = 0.3
 """Of all vehicles. The dispatcher has 0.45 to itself, and a small zone runs out before the others."""
-
-
-@contextmanager
-def run_on_cores(cores: list[int]) -> Iterator[None]:
-    """Restrict this thread, and so the processes that it starts, to `cores`."""
-    previous_cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cores)
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, previous_cores)
-
-
-@contextmanager
-def start_split_cluster(
-    parameters: GimletParameters, directory: Path, dispatcher_cores: list[int], other_cores: list[int]
-) -> Iterator[None]:
-    """Start the dispatchers that get load and the other nodes as two hosts, each with a database server."""
-    generate_directory(parameters, directory)
-    number = parameters.booking_dispatcher
-    dispatchers = [
-        f"dispatcher_{each}" for each in ([number] if number else range(1, parameters.dispatcher_count + 1))
-    ]
-    hosts = {  # The nodes of one address divide its cores when they choose their numbers of workers.
-        DISPATCHER_HOST: {"address": "127.0.0.2", "nodes": dispatchers},
-        OTHER_HOST: {"address": "127.0.0.1"},
-    }
-    inventory = {name: {"data_directory": name, **keys} for name, keys in hosts.items()}
-    inventory_file = directory / "inventory.toml"
-    inventory_file.write_text(tomli_w.dumps({"hosts": inventory}))
-    manifest = place_cluster(directory, inventory_file)
-    try:
-        for host, cores in ((DISPATCHER_HOST, dispatcher_cores), (OTHER_HOST, other_cores)):
-            with run_on_cores(cores):
-                start_nodes(directory, host)
-        with run_on_cores(other_cores):
-            wait_until_ready(directory, manifest.nodes, SETUP_TIMEOUT_SECONDS)
-            yield
-    finally:
-        stop_cluster(directory)
-
-
-def read_cpu_seconds(directory: Path, dispatcher: str) -> Counter[str]:
-    """Return the CPU time of the dispatcher's main process, of each of its children and of its database."""
-    entry = read_manifest(directory).peers[dispatcher]
-    main = psutil.Process(entry.pid)
-    pid_file = get_postgresql_directory(entry) / "data" / "postmaster.pid"
-    processes = [("main", main), *((f"child_{index}", each) for index, each in enumerate(main.children()))]
-    server = psutil.Process(int(pid_file.read_text().split()[0]))
-    seconds: Counter[str] = Counter()
-    for name, process in processes + [("postgresql", each) for each in server.children()]:
-        with suppress(psutil.NoSuchProcess):
-            seconds[name] += sum(process.cpu_times()[:2])
-    return seconds
 
 
 class RateSearch:
@@ -201,16 +138,11 @@ def measure_dispatcher(
     json: Path | None = None,
 ) -> None:
     """Send one-shot bookings from 8 apps, for `duration` at each rate. `scale` 2 allows 120,000 in all."""
-    all_cores = sorted(os.sched_getaffinity(0))
-    if not 0 < cores < len(all_cores):
-        raise BenchmarkError(f"--cores {cores} must be above 0 and below the {len(all_cores)} available ones")
     parameters = create_parameters(fleets, scale, skip_locked)
-    with tempfile.TemporaryDirectory(prefix="dejima-bench-") as temporary_directory:
-        directory = (directory or Path(temporary_directory)).resolve()
-        with start_split_cluster(parameters, directory, all_cores[:cores], all_cores[cores:]):
-            search = RateSearch(directory, duration)
-            result = search.find_highest_rate(rate, p99_limit_ms)
-            report = create_report(directory, search.history_directories)
+    with start_split_cluster(parameters, directory, list_loaded_dispatchers(parameters), cores) as path:
+        search = RateSearch(path, duration)
+        result = search.find_highest_rate(rate, p99_limit_ms)
+        report = create_report(path, search.history_directories)
     save_report(result | {key: report[key] for key in ("verified", "violations", "counters")}, json)
     require_verified(report)
     print(f"highest verified rate with a p99 of at most {p99_limit_ms:g} ms: {result['highest_rate']:g}/s")

@@ -8,16 +8,14 @@ Usage: python -m benchmarks.overload [--cores 1] [--factor 3 --factor 10] [--ret
 """
 
 import math
-import os
-import tempfile
 from collections import Counter
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from benchmarks.dispatcher import start_split_cluster
 from benchmarks.load_series import LoadSeries, compute_p99_ms, create_parameters, get_latency, select_samples
+from benchmarks.split_cluster import list_loaded_dispatchers, start_split_cluster
 from dejima.model.transactions import Status
 from dejima.verification.bench.display import require_verified, save_report
 from dejima.verification.bench.parameters import (
@@ -128,22 +126,16 @@ def measure_overload(
     json: Path | None = None,
 ) -> None:
     """Send each burst for `duration` seconds and verify all of them at the end."""
-    all_cores = sorted(os.sched_getaffinity(0))
-    if not 0 < cores < len(all_cores):
-        raise BenchmarkError(f"--cores {cores} must be above 0 and below the {len(all_cores)} available ones")
-    parameters = create_parameters(scale, sql_fraction)
-    bursts = []
-    with tempfile.TemporaryDirectory(prefix="dejima-bench-") as temporary_directory:
-        directory = (directory or Path(temporary_directory)).resolve()
-        with start_split_cluster(parameters, directory, all_cores[:cores], all_cores[cores:]):
-            series = LoadSeries(directory)
-            series.run_load(FIRST_RATE_PER_CORE * cores / 2, STEP_SECONDS)  # The peers compile their plans.
-            sustainable_rate = sustainable_rate or find_sustainable_rate(series, FIRST_RATE_PER_CORE * cores)
-            for has_retries in (False, True) if retry is None else (retry,):
-                for factor in factors:
-                    bursts.append(measure_burst(series, sustainable_rate, factor, duration, has_retries))
-                    print(format_burst(bursts[-1]), flush=True)
-            report = series.create_report()
+    parameters, bursts = create_parameters(scale, sql_fraction), []
+    with start_split_cluster(parameters, directory, list_loaded_dispatchers(parameters), cores) as path:
+        series = LoadSeries(path)
+        series.run_load(FIRST_RATE_PER_CORE * cores / 2, STEP_SECONDS)  # The peers compile their plans.
+        sustainable_rate = sustainable_rate or find_sustainable_rate(series, FIRST_RATE_PER_CORE * cores)
+        for has_retries in (False, True) if retry is None else (retry,):
+            for factor in factors:
+                bursts.append(measure_burst(series, sustainable_rate, factor, duration, has_retries))
+                print(format_burst(bursts[-1]), flush=True)
+        report = series.create_report()
     result = {"sustainable_rate": sustainable_rate, "bursts": bursts}
     save_report(result | {key: report[key] for key in ("verified", "violations", "counters")}, json)
     require_verified(report)

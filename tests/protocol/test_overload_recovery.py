@@ -12,15 +12,15 @@ from tests.protocol.scenarios import LayoutScenario
 pytestmark = pytest.mark.usefixtures("skip_state_validation")
 
 
-def limit_trial_rate(scenario, peer, steps_per_second):
-    """Make the database of `peer` run one trial step at a time."""
+def limit_trial_rate(scenario, peer, steps_per_second, delay_seconds=0.0):
+    """Make the database of `peer` run one trial step at a time, and delay each result of trials."""
     scheduler, end_time = scenario.cluster.scheduler, 0.0
 
     def deliver_result(job, deliver):
         nonlocal end_time
         step_count = sum(len(request.steps) for request in job.requests) if isinstance(job, RunTrials) else 0
         end_time = max(end_time, scheduler.now) + step_count / steps_per_second
-        scheduler.schedule(end_time - scheduler.now, deliver)
+        scheduler.schedule(end_time - scheduler.now + delay_seconds * bool(step_count), deliver)
 
     scenario.nodes[peer].deliver_result = deliver_result
 
@@ -155,7 +155,9 @@ def test_repeated_stalls_refuse_no_write(action, running_seconds):
     assert count_failures(scenario, writes + later_writes) == {}
 
 
-def test_bursts_on_a_hot_row_are_admitted_soon_after_one_has_timed_out():
+def test_bursts_on_a_hot_row_are_admitted_soon_after_one_has_timed_out(monkeypatch):
+    """Only the writes beyond the first batch time out. The others become pending."""
+    monkeypatch.setattr("dejima.protocol.contention.turn_queue.MAX_BATCH_SIZE", 256)
     scenario = create_chain("ab", 0.0025)
 
     def run_burst(timeout_seconds=5.0):
@@ -186,3 +188,26 @@ def test_backlog_of_a_stall_on_a_hot_row_commits():
     writes += run_load(scenario, "a", HOT_UPDATE, 700, 0.3)
 
     assert count_failures(scenario, writes) == {}
+
+
+@pytest.mark.parametrize("steps_per_second", [2000, 700])
+def test_turns_grow_while_a_member_is_slow(steps_per_second):
+    """Each turn costs c another 0.3 s, so it keeps up only with turns of 200 or 530 steps."""
+    scenario = create_chain("ab bc", 0.0025, delegates=True)
+    run_load(scenario, "ac", HOT_UPDATE, 200, 0.5)
+    limit_trial_rate(scenario, "c", steps_per_second, 0.3)
+
+    assert count_failures(scenario, run_load(scenario, "a", HOT_UPDATE, 500, 6.0)) == {}
+
+
+def test_overloaded_hot_row_commits_at_its_capacity_before_the_timeout():
+    scenario, capacity = create_chain("ab bc", 0.0025, delegates=True), 100
+    run_load(scenario, "ac", HOT_UPDATE, 200, 0.5)
+    limit_trial_rate(scenario, "c", capacity)
+    run_load(scenario, "a", HOT_UPDATE, 3 * capacity, 6.0)
+
+    writes = run_load(scenario, "a", HOT_UPDATE, 3 * capacity, 6.0)
+
+    failures = count_failures(scenario, writes)
+    assert failures.keys() == {"queue_timeout"}
+    assert len(writes) - failures.total() >= 0.9 * capacity * 6

@@ -31,9 +31,7 @@ from dejima.protocol.transactions.retries import RetryTable
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction, sort_steps
 
-MAX_BATCH_SIZE = 256
-_MAX_BACKLOG_BATCH_COUNT = 2
-"""A shorter queue is late because of a stall, and the next batches empty it."""
+MAX_BATCH_SIZE = 1024
 _PROBE_TICKS = 3
 _REQUEST_RETRY_TICKS = 15
 _PROBE_FIRST_RATIO = 0.2
@@ -104,10 +102,8 @@ class TurnQueue(BatchPolicy):
             transaction = self._waiting.popleft()
             if transaction.outcome is None and transaction.is_probe is None:
                 transaction.is_probe = expected_refusal_count > 1 or self._refusal_ratio > _PROBE_FIRST_RATIO
-                if (
-                    len(self._waiting) > _MAX_BACKLOG_BATCH_COUNT * self._size_limit.compute_capacity()
-                    and not self._is_failing
-                ):
+                # A shorter queue is late because of a stall, and the next batch empties it.
+                if len(self._waiting) > self._size_limit.compute_capacity() and not self._is_failing:
                     self._transactions.refuse_if_late(transaction)
             if transaction.outcome is None:
                 if transactions and transactions[-1].is_probe:
