@@ -19,3 +19,34 @@ with only NULL is checked in each applied commit until it has a value. Two alter
 refuse a PostgreSQL quotient under a rule like `new.fare < 0`. The prepared statement instead converts each operand to text and
 compares under the decimal collation, at up to three Python calls per comparison of two values. Only a comparison of a computed value refuses.
 A statement that merely stores a decimal is unchanged. The proofs still read the statement with its cast.
+
+## One format per UUID or TIME column
+
+Parameters used to take the text of the stored row with the same key. That needed the keys of each `INSERT`, the texts of the open
+transaction and a tracker of the change feed, and eight tests still failed: a computed key, a derived table or a concurrent insertion
+had no row to copy from. A column now has one format, which the capture hook enforces, so a conversion needs only the column.
+
+| Option | Why not |
+|---|---|
+| The canonical format everywhere | A program that stores 32 hexadecimal digits, as SQLAlchemy and Django do, could not write its own tables. |
+| Rewrite other text when it is stored | A later lookup with the same literal would silently miss its row. |
+| A format may change when the column is empty again | A parameter that was bound earlier would miss. Candidates only shrink, so any sample is safe. |
+| The first trial decides | A refused or rolled-back write would fix the format. Trials instead lock the candidate that they choose. |
+| Convert stored parameters at a reader | It cannot see a parent row that the same transaction has inserted, so the first child would never commit. |
+
+Unmanaged tables cannot be checked, so their lookups keep the list of usual texts and the probes for mixed case.
+CPU time with 500,000 rows, as the range of three alternating runs on a busy machine:
+
+| Work | Before | After |
+|---|---|---|
+| Lookup of an indexed time | 254 to 290 ms | 0.7 ms |
+| Lookup of a UUID: managed | 0.24 to 0.27 ms | 0.14 to 0.28 ms |
+| The same: unmanaged | 0.45 to 0.60 ms | 0.42 to 0.77 ms |
+| The same: a `UNION` view of both | 0.49 to 0.93 ms | 0.48 to 0.72 ms |
+| Insertion of one UUID | 0.24 to 0.37 ms | 0.16 to 0.24 ms |
+| Insertion of 20,000 rows with a UUID and a time | 364 to 482 ms | 541 to 699 ms |
+| Opening, with both columns | 3 to 5 ms | 157 to 256 ms |
+
+Timestamps are not checked. If another member writes a shared column first, the peer must guess its format, and the check would then
+refuse the member's own `datetime('now')` for good. Local offsets that follow daylight saving time would be refused too.
+For UUIDs the same guess is nearly always right, because there is a usual text.

@@ -74,18 +74,6 @@ def test_erased_value_leaves_the_postgresql_server(postgresql_url, connect_direc
     assert content.count(ERASED_VALUE.encode()) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an incoming UUID is always canonical")
-def test_incoming_uuid_joins_an_upper_case_key(sqlite_url):
-    key = "e621e1f8-c36c-495a-93fc-0c247a3e6e5f"
-    schema = f"""CREATE TABLE job (id INTEGER PRIMARY KEY, driver_id UUID);
-        CREATE TABLE driver (id UUID PRIMARY KEY); INSERT INTO driver VALUES ('{key.upper()}')"""
-    share = define_share("g.t", "id, driver_id:uuid", "SELECT id, driver_id FROM job")
-    with closing(Member(sqlite_url, schema, share)) as member:
-        member.apply_trial(member.run_incoming(("g", [("t", (1,), None, (1, key))])))
-
-        assert member.select_rows("SELECT job.id FROM job JOIN driver ON driver.id = driver_id") == [(1,)]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="ANALYZE skips another role's table")
 def test_erased_value_leaves_the_statistics_of_another_roles_table(postgresql_url, connect_directly):
     schema = f"{NOTE_SCHEMA} INSERT INTO note VALUES (1, '{ERASED_VALUE}'), (2, 'other'); ANALYZE note"

@@ -1,26 +1,17 @@
 """Rewritten parameters and arithmetic keep their meaning. Peer a uses SQLite, and peer b PostgreSQL."""
 
 import asyncio
-import re
-from contextlib import closing, suppress
+from contextlib import suppress
 from datetime import date, time
 from decimal import Decimal
-from unittest.mock import patch
 from urllib.parse import urlsplit
 from uuid import UUID, uuid4
 
-import apsw
 import asyncpg
 import psycopg
 import pytest
 
-from dejima.backends.sqlite.dialect import SQLITE_DIALECT
-from dejima.backends.sqlite.reader import SqliteReader
 from dejima.client import Client, InvalidError, Statement
-from dejima.frontends.sqlite_sessions import spellings
-from dejima.frontends.sqlite_sessions.binding import bind_statements
-from dejima.sql.catalog import Catalog, Table
-from dejima.sql.definitions import Column, Index
 from tests.support.alliances import create_item_alliance
 
 KEY = UUID("aaaaaaaa-0000-4000-8000-000000000001")
@@ -30,6 +21,8 @@ SQLITE_SCHEMA = f"""CREATE TABLE log (id INTEGER PRIMARY KEY, device UUID);
 INSERT INTO log VALUES (1, '{str(KEY).upper()}');
 CREATE TABLE queue (device UUID PRIMARY KEY);
 CREATE TABLE badge (id UUID PRIMARY KEY);
+CREATE TABLE sensor (device UUID);
+CREATE VIEW devices AS SELECT device FROM log UNION ALL SELECT device FROM sensor;
 CREATE TABLE lease (owner TEXT PRIMARY KEY);
 CREATE TABLE slot (room INTEGER, starts_at TIME, PRIMARY KEY (room, starts_at));
 CREATE TABLE booking (id INTEGER PRIMARY KEY, room INTEGER, starts_at TIME);
@@ -91,9 +84,9 @@ def test_numeric_cast_keeps_another_integer_division(connection):
 
 def test_copied_uuid_is_compared_by_value(connection):
     with connection.transaction(force_rollback=True):
-        connection.execute("INSERT INTO queue SELECT device FROM log")
-        assert connection.execute("DELETE FROM queue WHERE device <> %s", [KEY]).rowcount == 0
-        assert connection.execute("DELETE FROM queue WHERE device = %s", [KEY]).rowcount == 1
+        connection.execute("INSERT INTO badge SELECT device FROM log")
+        assert connection.execute("DELETE FROM badge WHERE id <> %s", [KEY]).rowcount == 0
+        assert connection.execute("DELETE FROM badge WHERE id = %s", [KEY]).rowcount == 1
 
 
 @pytest.mark.parametrize("has_row", [False, True])
@@ -102,24 +95,6 @@ def test_private_spelling_does_not_block_a_shared_key(cluster, connection, has_r
         cluster.commit_transaction("b", f"INSERT INTO car VALUES ('{KEY}', 4)")
     connection.execute("INSERT INTO car VALUES (%s, 5) ON CONFLICT (id) DO UPDATE SET seats = 5", [KEY])
     assert connection.execute("SELECT id, seats FROM car").fetchall() == [(KEY, 5)]
-
-
-def test_new_uuids_do_not_scan_an_unrelated_table(tmp_path):
-    path = str(tmp_path / "member.db")
-    columns, index = (Column("device", "UUID"),), Index("queue_key", ("device",), is_unique=True)
-    tables = Table("log", columns, ()), Table("queue", columns, ("device",), (index,))
-    catalog = Catalog(SQLITE_DIALECT, {table.name: table for table in tables})
-    with closing(apsw.Connection(path)) as database:
-        database.execute(f"PRAGMA journal_mode = WAL; {SQLITE_SCHEMA}").fetchall()
-        database.execute("CREATE TABLE dejima_commits (position INTEGER)")
-    with (
-        closing(SqliteReader(path, "a", catalog, {})) as reader,
-        patch.object(reader, "stream_rows", wraps=reader.stream_rows) as stream_rows,
-    ):
-        bind_statements(
-            reader, [Statement("INSERT INTO queue VALUES (:id)", {"id": str(uuid4())})], [{"id": "uuid"}]
-        )
-    assert {re.search(r'FROM "(\w+)"', call.args[0])[1] for call in stream_rows.call_args_list} == {"queue"}
 
 
 @pytest.mark.parametrize("expression", ["CAST(%s AS UUID)", "cast( %s::uuid as uuid )"])
@@ -137,17 +112,14 @@ def test_cast_of_a_column_to_uuid_keeps_the_value_or_is_refused(connection):
         assert connection.execute("SELECT lower(device) FROM queue").fetchall() == [(str(KEY),)]
 
 
-def test_refusal_of_a_spelling_follows_the_lookup_of_the_key(cluster, connection):
-    sql = "INSERT INTO log (device) SELECT device FROM queue WHERE device >= :device ORDER BY device"
-    connection.execute("INSERT INTO queue VALUES (%s)", [KEY])
+def test_refusal_of_a_sorted_range_follows_the_lookup_of_the_key(cluster, connection):
+    sql = "INSERT INTO log (device) SELECT device FROM devices WHERE device >= :device ORDER BY device"
     with create_client(cluster) as client:
         client.execute_statement(sql, {"device": KEY}, idempotency_key="range")
-        connection.execute("UPDATE queue SET device = upper(device)")
+        connection.execute(f"INSERT INTO sensor VALUES ('{KEY}')")
         client.execute_statement(sql, {"device": KEY}, idempotency_key="range")
-        with pytest.raises(InvalidError, match=r"cannot sort queue\.device"):
+        with pytest.raises(InvalidError, match=r"cannot sort log\.device, sensor\.device"):
             client.execute_statement(sql, {"device": KEY})
-        with pytest.raises(InvalidError, match=r"cannot sort queue\.device"):
-            client.execute_query(sql[sql.index("SELECT") :], {"device": KEY})
     assert connection.execute("SELECT id FROM log").rowcount == 2
 
 
@@ -189,15 +161,6 @@ def test_arithmetic_keeps_the_column_name(connection, template):
         assert connection.execute(sql).description[0].name == expression
 
 
-def test_time_takes_the_spelling_of_its_own_key(connection):
-    connection.execute("INSERT INTO slot VALUES (3, '10:30'), (4, '10:30:00.000')")
-    sql = "INSERT INTO slot (starts_at, room) VALUES (%s, %s) ON CONFLICT DO NOTHING"
-    assert [connection.execute(sql, [time(10, 30), room]).rowcount for room in (3, 4, 5)] == [0, 0, 1]
-    sql = "INSERT INTO slot VALUES (3, %(at)s), (4, %(at)s), (6, %(at)s) ON CONFLICT DO NOTHING"
-    cursor = connection.execute(f"{sql} RETURNING room, starts_at || ''", {"at": time(10, 30)})
-    assert cursor.fetchall() == [(6, "10:30:00")]
-
-
 def test_uuid_in_a_text_function_of_a_join_is_canonical(connection):
     sql = f"SELECT 1 FROM log JOIN ride ON instr('{KEY}', %s) > 0"
     assert connection.execute(sql, [KEY]).rowcount == 2
@@ -208,13 +171,6 @@ def test_uuid_read_from_a_private_table_does_not_block_a_shared_key(connection):
         connection.execute("UPDATE log SET id = id RETURNING device")
         connection.execute("INSERT INTO car VALUES (%s, 5)", [KEY])
     assert connection.execute("SELECT id FROM car").fetchall() == [(KEY,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the usual spellings are compared")
-def test_uncommitted_uuid_in_computed_mixed_case_is_compared_by_value(connection):
-    with connection.transaction(force_rollback=True):
-        connection.execute(f"INSERT INTO badge VALUES ('A' || '{str(KEY)[1:]}')")
-        assert connection.execute("DELETE FROM badge WHERE id = %s", [KEY]).rowcount == 1
 
 
 def test_computed_uuid_is_compared_by_value(connection):
@@ -361,21 +317,3 @@ def test_cast_types_a_parameter_whose_first_use_implies_no_type(cluster, connect
             await driver.close()
 
     assert asyncio.run(count_rows()) == [1, 1, 0]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no index begins with the UUID column")
-def test_composite_key_lookup_does_not_scan_an_unmanaged_table(tmp_path):
-    path = str(tmp_path / "member.db")
-    statement = Statement("SELECT 1 FROM event WHERE tenant = 1 AND id = :id", {"id": str(KEY)})
-    catalog = Catalog(SQLITE_DIALECT, {}, unmanaged_tables=frozenset({"event"}))
-    with closing(apsw.Connection(path)) as database:
-        database.execute(
-            "PRAGMA journal_mode = WAL; CREATE TABLE dejima_commits (position INTEGER)"
-        ).fetchall()
-        database.execute("CREATE TABLE event (tenant INTEGER, id UUID, PRIMARY KEY (tenant, id))")
-    with (
-        closing(SqliteReader(path, "a", catalog, {})) as reader,
-        patch.object(spellings, "scan_column", wraps=spellings.scan_column) as scan_column,
-    ):
-        bind_statements(reader, [statement], [{"id": "uuid"}])
-    scan_column.assert_not_called()

@@ -55,8 +55,8 @@ class SharedView:
         """The `reject` rules with `timing = "before"`. `reject_checks` has the others."""
         self.origin_checks: frozenset[RejectCheck] = frozenset()
         """The rules of either timing whose result can depend on `dejima_origin()`."""
-        self.timestamp_formats: dict[int, Callable[[str], str]] = {}
-        """By column index, what converts a canonical timestamp to the text that the putback receives."""
+        self.text_formats: dict[int, Callable[[str], str]] = {}
+        """By column index, what converts a canonical value to the text that the putback receives."""
         self.base_tables = frozenset(plan.list_tables())
         tables = [BaseTable(name, executor.backend.catalog) for name in self.base_tables]
         self.may_cascade = any(table.has_delete_actions() or table.definition.triggers for table in tables)
@@ -107,7 +107,7 @@ class SharedView:
 
     def format_change(self, change: Change) -> Change:
         """Return the canonical rows of `change` as the putback receives them."""
-        if not (formats := self.timestamp_formats):
+        if not (formats := self.text_formats):
             return change
         return _format_row(change[0], formats), _format_row(change[1], formats)
 

@@ -69,7 +69,7 @@ def build_forbidden_error(message: str) -> StepError:
     return StepError("forbidden_statement", message, status=Status.INVALID)
 
 
-def _get_column_type(declared_type: str | None) -> str | None:
+def get_column_type(declared_type: str | None) -> str | None:
     name = (declared_type or "").lower()
     return next((kind for kind, pattern in _TYPE_PATTERNS.items() if re.search(pattern, name)), None)
 
@@ -121,7 +121,7 @@ class Inspector:
         def describe_cursor(cursor: apsw.Cursor, *_: Any) -> bool:
             description = cursor.get_description()
             statement.columns = [name for name, _ in description]
-            statement.column_types = [_get_column_type(declared_type) for _, declared_type in description]
+            statement.column_types = [get_column_type(declared_type) for _, declared_type in description]
             computed_count = sum(declared_type is None for _, declared_type in description)
             if computed_count * MAX_RESULT_BYTES > _MAX_COMPUTED_ROW_BYTES:
                 statement.max_value_bytes = _MAX_COMPUTED_ROW_BYTES // computed_count

@@ -15,6 +15,7 @@ from dejima.backends.sqlite.access import InspectedStatement, Inspector
 from dejima.backends.sqlite.capture import Capture
 from dejima.backends.sqlite.casts import check_casts
 from dejima.backends.sqlite.client_state import ClientState
+from dejima.backends.sqlite.column_formats import TARGETS_PARAMETER, ColumnFormats
 from dejima.backends.sqlite.connection import STATEMENT_ERRORS, translate_error
 from dejima.backends.sqlite.decimal_comparisons import DECIMAL_FUNCTIONS
 from dejima.backends.sqlite.foreign_keys import OrphanQueries, may_be_restricted
@@ -88,7 +89,11 @@ class SqliteBackend:
         self._max_value_length = connection.limit(apsw.SQLITE_LIMIT_LENGTH)
         self._budget = MemoryBudget(0)
         """Of the operations and the view writes of the current step."""
-        self._capture = Capture(connection, tables, self.store.rowids, self._budget)
+        if is_first_start := not has_guards(connection):
+            installation.check_encoding(connection, tables, config.file)
+        self.formats = ColumnFormats(tables, self.stream_rows)
+        self.formats.check_installation(config.file, is_first_start=is_first_start)
+        self._capture = Capture(connection, tables, self.store.rowids, self._budget, self.formats)
         self.operations = self._capture.operations
         self._inspector = Inspector(connection, unmanaged_tables, self.store.index_triggers)
         has_deferred_keys = any(table.has_deferred_foreign_key for table in tables.values())
@@ -113,8 +118,6 @@ class SqliteBackend:
         for name, function in DECIMAL_FUNCTIONS.items():
             connection.create_scalar_function(name, function, deterministic=True)
         installation.copy_triggers(connection, self.catalog, tables, self._inspector, config.file)
-        if not has_guards(connection):
-            installation.check_encoding(connection, tables, config.file)
         install_guards(connection, [*tables, *PROTOCOL_TABLES], config.name)
         self.schema = SchemaWatcher(connection, {*tables, *self.catalog.views})
         self._data_version = connection.data_version() - self.store.commit_count
@@ -167,7 +170,7 @@ class SqliteBackend:
         return self._prepare_statement(sql, is_client_sql=True)
 
     def resolve_parameters(self, statement: InspectedStatement, parameters: dict[str, Any]) -> dict[str, Any]:
-        return parameters
+        return self.formats.convert_parameters(parameters) if TARGETS_PARAMETER in parameters else parameters
 
     def _prepare_statement(self, sql: str, *, is_client_sql: bool) -> InspectedStatement:
         try:
@@ -228,6 +231,7 @@ class SqliteBackend:
         self._savepoints.clear()
         self._uses_sql_savepoints = self.has_forgotten_operations = False
         self.operations.clear()
+        self.formats.end_trial()
         if self.connection.in_transaction and not self.store.is_reserved:
             self._execute_command("ROLLBACK")
 
@@ -284,6 +288,7 @@ class SqliteBackend:
 
     def replay_operations(self, operations: Sequence[Operation]) -> None:
         self.operations.extend(operations)
+        self.formats.record_replay(operations)
         self._capture.set_enabled(False)
         try:
             self.store.replayer.replay_operations(operations)
@@ -310,11 +315,11 @@ class SqliteBackend:
             raise translate_error(error, self.connection.filename, is_client_sql=is_client_sql) from None
         finally:
             self._deadline = None
+            if self._capture.unread_row is not None:
+                self._complete_capture(is_client_sql)
             if limit_error := self._capture.limit_error:
                 self._capture.limit_error = None
                 raise limit_error from None
-            if self._capture.unread_row is not None:
-                self._complete_capture(is_client_sql)
 
     def execute_batch(self, calls: Sequence[tuple[str, Any]], are_independent: bool) -> None:
         for statement, run in groupby(calls, itemgetter(0)):
@@ -451,4 +456,6 @@ class SqliteBackend:
             raise translate_error(error, self.connection.filename, is_client_sql=False) from None
 
     def open_reader(self) -> Reader:
-        return SqliteReader(self._filename, self._peer, self.catalog, self._shared_views)
+        return SqliteReader(
+            self._filename, self._peer, self.catalog, self._shared_views, self.formats.list_uniform_columns()
+        )

@@ -8,6 +8,7 @@ from typing import Any
 
 import apsw
 
+from dejima.backends.sqlite.column_formats import ColumnFormats
 from dejima.backends.sqlite.index_statements import RECORD_FUNCTION
 from dejima.backends.sqlite.rowids import RowidAllocator
 from dejima.backends.sqlite.schema import StoredTable
@@ -35,14 +36,16 @@ class Capture:
         tables: dict[str, StoredTable],
         rowids: RowidAllocator,
         budget: MemoryBudget,
+        formats: ColumnFormats,
     ) -> None:
         self.operations: list[Operation] = []
         self.is_enabled = False
         self.unread_row: tuple[StoredTable, int] | None = None
         """The table and rowid of the last operation, if its new image is still to be read."""
         self.limit_error: StepError | None = None
-        """Why the running statement was interrupted. Its later operations are missing."""
+        """Why the running statement must fail. Its later operations are missing."""
         self._budget = budget
+        self._formats = formats
         self._connection = connection
         self._largest_rowids = rowids.largest_rowids
         self._tables = {
@@ -81,6 +84,14 @@ class Capture:
                 old = _share_values(old, previous_images[0])
                 new = _share_values(new, old or previous_images[1])
         self._append_operation((name, old, new))
+        if new and name in self._formats.columns_by_table:
+            self._check_formats(name, old, new)
+
+    def _check_formats(self, table: str, old: Row | None, new: Row) -> None:
+        try:
+            self._formats.check_operation(table, old, new)
+        except StepError as error:
+            self.limit_error = error
 
     def _record_index_statement(self, *image: Any) -> None:
         if self.limit_error is None:
@@ -115,6 +126,8 @@ class Capture:
         self._budget.byte_count += estimate_row_bytes(new or ())
         if old or new:
             self.operations.append((name, old, new))
+        if new and name in self._formats.columns_by_table:
+            self._check_formats(name, old, new)
 
     def _read_row(self, table: StoredTable, rowid: int) -> Row | None:
         sql = (

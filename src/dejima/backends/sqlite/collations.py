@@ -8,7 +8,7 @@ from functools import lru_cache, partial
 
 import apsw
 
-from dejima.backends.sqlite.spellings import UUID_PATTERN
+from dejima.backends.sqlite.text_formats import UUID_PATTERN
 from dejima.model.values import COLLATIONS
 from dejima.sql.tokens import fold_name
 

@@ -14,7 +14,7 @@ from dejima.backends.sqlite.arithmetic import (
 )
 from dejima.backends.sqlite.collations import register_collations
 from dejima.backends.sqlite.damage import is_corruption, mark_corrupt
-from dejima.backends.sqlite.spellings import REFUSAL_FUNCTION, refuse_spelling
+from dejima.backends.sqlite.text_formats import REFUSAL_FUNCTION, refuse_format
 from dejima.engine import waiting
 from dejima.engine.origin import ORIGIN_FUNCTION
 from dejima.engine.refusals import FOREIGN_KEY_VIOLATION, UNIQUE_VIOLATION, StepError
@@ -56,7 +56,7 @@ def open_connection(filename: str, flags: int) -> apsw.Connection:
     connection.create_scalar_function(QUOTIENT_FUNCTION, check_quotient, 1, deterministic=True)
     connection.create_scalar_function(ROUND_DECIMAL_FUNCTION, round_decimal, 1, deterministic=True)
     connection.create_scalar_function(ROUND_FLOAT_FUNCTION, round_float, 1, deterministic=True)
-    connection.create_scalar_function(REFUSAL_FUNCTION, refuse_spelling, 1)
+    connection.create_scalar_function(REFUSAL_FUNCTION, refuse_format, 1)
     connection.create_scalar_function(ORIGIN_FUNCTION, lambda *_: None, 0)  # ALTER TABLE checks triggers.
     return connection
 

@@ -27,7 +27,7 @@ from dejima.engine.migrations.unlogged_tables import parse_unlogged_marker, upda
 from dejima.engine.refusals import TRANSACTION_TOO_LARGE, StepError
 from dejima.engine.steps.column_copies import ColumnCopyRunner
 from dejima.errors import ConfigurationError, StorageError, TablesLockedError
-from dejima.model.changes import Row
+from dejima.model.changes import Row, merge_locks
 from dejima.model.transactions import Statement
 
 _LIMIT_CODES = (TRANSACTION_TOO_LARGE, "statement_timeout", "result_too_large")
@@ -55,6 +55,8 @@ class SqliteDatabase(Adapter):
         self.sqlite_store = backend.store
         self._sqlite = backend
         self._timestamp_formats = TimestampFormatTracker(self.views.values(), backend)
+        backend.formats.register_views(self.views.values())
+        backend.formats.on_locks = lambda locks: merge_locks(self._executor.locks, locks)
         self._apply_problem = ""
         if connection.pragma("encoding") == "UTF-8":
             self._copy_runner = ColumnCopyRunner(self._runner, self._executor, self._predictor)
@@ -100,6 +102,7 @@ class SqliteDatabase(Adapter):
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         self._repeat_while_blocked(partial(super().apply_commits, commits, position, now))
         self._timestamp_formats.record_commits(commits)
+        self._sqlite.formats.record_commits(commits)
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
         self._repeat_while_blocked(partial(super().apply_migration, commit, position, now))
@@ -191,6 +194,7 @@ class SqliteDatabase(Adapter):
         self._sqlite.reload_state()
         with suppress(StepError):  # After a schema change, the adapter is opened again.
             self._timestamp_formats.scan_empty_columns()
+            self._sqlite.formats.scan_undecided_columns()
         for totals in self._totals:
             totals.forget_groups()
 

@@ -15,8 +15,8 @@ from dejima.backends.sqlite.casts import check_casts
 from dejima.backends.sqlite.client_state import ClientState
 from dejima.backends.sqlite.connection import STATEMENT_ERRORS, open_connection, translate_error
 from dejima.backends.sqlite.parameters import order_parameters
-from dejima.backends.sqlite.spellings import ColumnName, build_prefix_query, get_spelling_tracker
 from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
+from dejima.backends.sqlite.text_formats import FORMATS, ColumnName, Formats, sample_formats
 from dejima.backends.sqlite.timestamp_formats import TimestampFormat, sample_format
 from dejima.backends.sqlite.triggers import (
     VIEW_WRITE_FUNCTION,
@@ -41,7 +41,7 @@ _MAX_STRICT_TIMEOUT_SECONDS = 0.001
 _MAX_REPEATED_SAMPLE_SECONDS = 0.01
 """The format of a column that is mostly NULL takes longer to find, and is cached."""
 
-ReaderArguments = tuple[str, str, Catalog, SharedViews]
+ReaderArguments = tuple[str, str, Catalog, SharedViews, frozenset[ColumnName]]
 
 _BATCHES_SQL = "SELECT position, commits FROM dejima_commits WHERE position > ? ORDER BY position"
 _RECEIPT_ROWS_SQL = """SELECT key, value FROM dejima_receipts
@@ -51,12 +51,20 @@ WHERE key IN (SELECT value FROM json_each(?)) ORDER BY key, part"""
 class SqliteReader:
     """Implements `Reader`. Queries may name exempt tables."""
 
-    def __init__(self, filename: str, peer: str, catalog: Catalog, shared_views: SharedViews) -> None:
-        self.arguments: ReaderArguments = (filename, peer, catalog, shared_views)
+    def __init__(
+        self,
+        filename: str,
+        peer: str,
+        catalog: Catalog,
+        shared_views: SharedViews,
+        uniform_columns: frozenset[ColumnName],
+    ) -> None:
+        self.arguments: ReaderArguments = (filename, peer, catalog, shared_views, uniform_columns)
         """With these, another process can open an equal reader."""
         self._peer = peer
         self.catalog = catalog
-        self.spelling_tracker = get_spelling_tracker(filename)
+        self.uniform_columns = uniform_columns
+        """The UUID and TIME columns that the writer keeps in one text format."""
         self._undefined_views = dict(shared_views)
         self._deadline = math.inf
         self._is_canceled = False
@@ -71,6 +79,7 @@ class SqliteReader:
         self._lift_literals = LiteralLifter(catalog).lift_literals
         self._cursor = self._connection.cursor()
         self._timestamp_formats: dict[tuple[str, str], TimestampFormat] = {}
+        self._text_formats: dict[ColumnName, Formats] = {}
         self._schema_version = self._connection.pragma("schema_version")
         self.wal_filename = self._connection.filename_wal
         self._snapshot_cursor: apsw.Cursor | None = None
@@ -100,6 +109,7 @@ class SqliteReader:
         self._get_statement.cache_clear()
         self._get_query.cache_clear()
         self._timestamp_formats.clear()
+        self._text_formats.clear()
         self._schema_version = version
         return True
 
@@ -178,33 +188,40 @@ class SqliteReader:
             self._timestamp_formats[table, column] = found
         return found
 
-    def find_stored_texts(self, table: str, column: str, encoded_texts: str) -> list[str]:
-        """Return the values of `column` that equal an element of the JSON array `encoded_texts`."""
-        sql = "SELECT DISTINCT {1} COLLATE BINARY FROM {0} WHERE {1} IN (SELECT value FROM json_each(:texts))"
-        rows = self.stream_rows(sql.format(quote_name(table), quote_name(column)), texts=encoded_texts)
-        return [str(text) for (text,) in rows]
+    def find_text_formats(self, column: ColumnName, type_name: str) -> Formats:
+        """Return the candidates for the format of a UUID or TIME `column`."""
+        if column in self._text_formats:
+            return self._text_formats[column]
+        start_time = time.thread_time()
+        formats = sample_formats(self.stream_rows, column, type_name)
+        if formats != FORMATS[type_name] and time.thread_time() - start_time > _MAX_REPEATED_SAMPLE_SECONDS:
+            self._text_formats[column] = formats
+        return formats
 
-    def is_indexed(self, column: ColumnName) -> bool:
-        """Return whether an index search, without any scan, finds a prefix in `column`."""
+    def avoids_scan(self, sql: str, **parameters: str) -> bool:
+        """Return whether the query `sql` only searches indexes."""
         try:
-            sql = self._get_statement(build_prefix_query(column)).sql
-            plan = [
-                str(row[3]) for row in self._connection.execute(f"EXPLAIN QUERY PLAN {sql}", {"prefix": ""})
-            ]
+            plan = self._connection.execute(f"EXPLAIN QUERY PLAN {self._get_statement(sql).sql}", parameters)
+            return not any(str(row[3]).startswith("SCAN") for row in plan.fetchall())
         except (StepError, *STATEMENT_ERRORS) as error:
             raise self.build_error(error) from None
-        return not any(step.startswith("SCAN") for step in plan)
+
+    def list_typed_columns(self, relation: str, type_name: str) -> list[ColumnName]:
+        """Return the columns of `type_name` in the table `relation`, or in the tables of that view."""
+        tables = self._table_names
+        with suppress(StepError, apsw.SQLError):  # A client cannot read it either.
+            if relation in tables or relation in self.catalog.views or relation in self.arguments[3]:
+                return [
+                    (table, name)
+                    for table in tables & ({relation} | self.list_read_tables(relation))
+                    for name, column_type in self._read_column_types(table).items()
+                    if column_type == type_name
+                ]
+        return []
 
     @cached_property
-    def typed_columns(self) -> dict[str | None, frozenset[ColumnName]]:
-        """By type name, the columns of managed tables that are not generated."""
-        columns: dict[str | None, set[ColumnName]] = {}
-        for table in self.catalog.tables.values():
-            types = self._read_column_types(table.name)
-            for column in table.columns:
-                if not column.is_generated:
-                    columns.setdefault(types.get(column.name), set()).add((table.name, column.name))
-        return {type_name: frozenset(each) for type_name, each in columns.items()}
+    def _table_names(self) -> frozenset[str]:
+        return self.catalog.unmanaged_tables.union(self.catalog.tables)
 
     @cached_property
     def temporal_names(self) -> set[str]:
@@ -229,7 +246,7 @@ class SqliteReader:
 
     def _read_column_types(self, table: str) -> dict[str, str | None]:
         with suppress(StepError, apsw.SQLError):  # A client cannot read it either.
-            inspected = self._inspect_statement(f"SELECT * FROM {quote_name(table)}")
+            inspected = self._get_statement(f"SELECT * FROM {quote_name(table)}")
             return dict(zip(map(fold_name, inspected.columns), inspected.column_types, strict=True))
         return {}
 
@@ -242,10 +259,6 @@ class SqliteReader:
             yield from self._connection.execute(self._get_statement(sql).sql, parameters)
         except (StepError, *STATEMENT_ERRORS) as error:
             raise self.build_error(error) from None
-
-    def read_position(self) -> int:
-        """Return the position of the last applied commit."""
-        return self._connection.execute("SELECT max(position) FROM dejima_commits").get or 0
 
     def read_changes(
         self, after_position: int, limit: int, tables: frozenset[str] = frozenset()

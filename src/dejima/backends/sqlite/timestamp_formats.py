@@ -52,7 +52,7 @@ NATIVE_FORMAT = TimestampFormat(" ", "")
 
 
 class TimestampFormatTracker:
-    """Sets `timestamp_formats` of `views` from the committed values of their base columns.
+    """Sets `text_formats` of `views` from the committed values of their base columns.
 
     A key column has no entry, because lookups need its canonical form.
     """
@@ -103,9 +103,9 @@ class TimestampFormatTracker:
                 if stored_format := _select_format(self._backend.stream_rows(sql)):
                     self._stored_formats[table, column] = stored_format
         for view, index, columns in self._shared_columns:
-            view.timestamp_formats.pop(index, None)
+            view.text_formats.pop(index, None)
             if formats := {self._get_format(*column) for column in columns} - {_CANONICAL_FORMAT}:
-                view.timestamp_formats[index] = min(formats).format_value
+                view.text_formats[index] = min(formats).format_value
 
     def _get_format(self, table: str, column: str) -> TimestampFormat:
         """For a column without values, return the format in which the member most likely writes."""

@@ -11,11 +11,12 @@ from decimal import Decimal
 from functools import cache
 from typing import TYPE_CHECKING, Any, NamedTuple, cast
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from dejima.backends.sqlite.collations import TIME_COLLATION, UUID_COLLATION
-from dejima.backends.sqlite.spellings import REFUSAL_FUNCTION, ColumnName, get_canonical_text
+from dejima.backends.sqlite.column_formats import TARGETS_PARAMETER, Target
 from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
+from dejima.backends.sqlite.text_formats import FORMATS, REFUSAL_FUNCTION, ColumnName, get_canonical_text
 from dejima.backends.sqlite.timestamp_comparisons import rewrite_timestamp_comparisons
 from dejima.backends.sqlite.timestamp_formats import NATIVE_FORMAT, TimestampFormat
 from dejima.config.model import ColumnType
@@ -23,12 +24,7 @@ from dejima.engine.interface import Reader
 from dejima.frontends.sqlite_sessions.arithmetic import rewrite_arithmetic
 from dejima.frontends.sqlite_sessions.assignments import round_assignments
 from dejima.frontends.sqlite_sessions.inference import Description, describe_statement
-from dejima.frontends.sqlite_sessions.spellings import (
-    SPELLED_TYPES,
-    SPELLING_INFIX,
-    SpellingResolver,
-    UncommittedSpellings,
-)
+from dejima.frontends.sqlite_sessions.lookup_texts import LookupResolver
 from dejima.frontends.sqlite_sessions.type_resolver import DATETIME_RESULT, ParameterTypes, StoredColumn
 from dejima.model.transactions import RefusalError, Statement, attach_original
 from dejima.model.values import InvalidValueError, canonicalize_value, get_collation_name
@@ -39,9 +35,11 @@ if TYPE_CHECKING:
 
 TEMPORAL_TYPES = ("date", "timestamp", "timestamptz")
 _COLLATION = get_collation_name(ColumnType.TIMESTAMP)
-_MAX_EXPANDED_UUID_COUNT = 1000
-"""Per statement. Each of them becomes eight parameters."""
-_FIRST_SPELLING_PATTERN = re.compile(rf":\w+{SPELLING_INFIX}0")
+_TEXT_COLLATIONS = {"time": TIME_COLLATION, "uuid": UUID_COLLATION}
+_MAX_EXPANDED_VALUE_COUNT = 1000
+"""Per statement and type. Each of them may become eight parameters."""
+_ALTERNATIVE_INFIX = "_text_"
+_FIRST_ALTERNATIVE_PATTERN = re.compile(rf":\w+{_ALTERNATIVE_INFIX}0")
 _BRANCH_WORDS = {"case", "coalesce", "if", "ifnull", "iif", "union"}
 _MIDNIGHT_SUFFIX = "T00:00:00+00:00"
 _FRACTION_PATTERN = re.compile(r"(?<=:[0-9]{2})\.([0-9]{1,6})(?![0-9])")
@@ -88,15 +86,20 @@ class Use(NamedTuple):
     is_listed: bool = False
     is_in_equality: bool = False
     is_derived_output: bool = False
-    occurrence_index: int = 0
+    target: ColumnName | None = None
+    """The column that stores the parameter, also through a derived table."""
     needs_number: bool = False
     """SQLite would order the text of a decimal after every number here."""
 
     def get_collation(self, type_name: str) -> str | None:
         """Return the collation that a value of `type_name` needs here. No index serves it."""
-        if not self.needs_collation or type_name in ("decimal", "uuid"):
+        if not self.needs_collation or type_name == "decimal":
             return None
-        return TIME_COLLATION if type_name == "time" else _COLLATION
+        return None if type_name in FORMATS else _COLLATION
+
+    def has_type(self, type_name: str) -> bool:
+        """A use with a column of another type, such as TEXT, keeps the text that the client sent."""
+        return self.type_name == type_name or not self.columns
 
     def needs_float(self, type_name: str) -> bool:
         """Return whether a number of `type_name` is in a division that must not truncate."""
@@ -108,8 +111,10 @@ class Use(NamedTuple):
         """Return what to bind for `value`, which has `type_name`."""
         if type_name == "integer":
             return float(value) if self.needs_float(type_name) and type(value) is int else value
-        if type(value) is not str or type_name in SPELLED_TYPES:
+        if type(value) is not str or type_name == "time":
             return value
+        if type_name == "uuid":
+            return (self.has_type(type_name) and get_canonical_text(value, type_name)) or value
         if type_name == "decimal":
             if self.type_name in ("text", "varchar"):
                 return value
@@ -133,7 +138,7 @@ class Binding(NamedTuple):
 
     value: Any
     collation: str | None = None
-    spellings: Collection[str] = ()
+    alternatives: Collection[str] = ()
     """If not empty, the occurrence becomes an IN list of these."""
 
 
@@ -152,108 +157,89 @@ class ParameterBinder(Struct, frozen=True):
             use.needs_float(kind) for name, kind in type_names.items() for use in self.uses.get(name, ())
         )
 
-    def _bind_uuids(
-        self, statement: Statement, names: Collection[str], resolver: SpellingResolver
-    ) -> dict[tuple[str, Use], Binding]:
-        """A use with a column of another type, such as TEXT, keeps the text that the client sent."""
-        items = [
-            (name, use, get_canonical_text(statement.parameters[name]))
-            for name in names
-            for use in self.uses.get(name, ())
-            if use.type_name == "uuid" or not use.columns
-        ]
-        words = set(split_words(statement.sql, SQLITE_SYNTAX))
-        named_columns = resolver.list_columns("uuid", words)
-        is_sorted = not self.description.sort_types.isdisjoint(("uuid", None))
-        if is_sorted:
-            ranges = (use.columns or named_columns for _, use, _ in items if use.is_in_range)
-            resolver.check_order(frozenset[ColumnName]().union(*ranges))
-        # USING ignores the collation of a derived table, so the statement's own tables select its spelling.
-        values = {value for _, use, value in items if use.is_derived_output}
-        derived = resolver.find_derived_spellings(values, named_columns) if values else {}
-        # `use.columns` has only the first branch of a compound query or a conditional expression.
-        branch_columns = named_columns if words & _BRANCH_WORDS else frozenset()
-        bindings = {}
-        for name, use, value in items:
-            is_by_value = use.needs_collation and not (use.is_in_range and is_sorted)
-            columns = (use.columns or named_columns) | branch_columns
-            candidates = resolver.list_candidates(value, columns) if is_by_value else []
-            is_lookup = use.columns and (use.is_listed or use.is_in_equality)
-            if is_lookup and len(items) <= _MAX_EXPANDED_UUID_COUNT:
-                bindings[name, use] = Binding(value, spellings=candidates)
-            else:
-                text = derived.get(value, value) if use.is_derived_output else value
-                bindings[name, use] = Binding(text, UUID_COLLATION if candidates else None)
-        texts = {name: value for name, _, value in items}
-        return bindings | self._bind_keys(statement, texts, "uuid", resolver)
+    def has_lookups(self, type_names: Mapping[str, str]) -> bool:
+        """Return whether one of the parameters of `type_names` needs `resolve_lookups`."""
+        names = (name for name, kind in type_names.items() if kind in FORMATS)
+        return any(use.needs_collation for name in names for use in self.uses.get(name, ()))
 
-    def _bind_keys(
-        self, statement: Statement, texts: Mapping[str, str], type_name: str, resolver: SpellingResolver
+    def resolve_lookups(
+        self, reader: Reader, statement: Statement, type_names: Mapping[str, str]
     ) -> dict[tuple[str, Use], Binding]:
-        """Bind the stored uses of `texts`, which has the spelling of a new key by parameter name."""
-        groups, uses = dict[ColumnName, dict[str, str]](), dict[str, tuple[str, Use]]()
-        for name, text in texts.items():
-            for use in self.uses.get(name, ()):
-                if use.columns and use.type_name == type_name and not use.is_compared:
-                    use_name = _get_use_name(name, use.occurrence_index)
-                    groups.setdefault(min(use.columns), {})[use_name] = text
-                    uses[use_name] = name, use
-        parameters = {
-            _get_use_name(name, use.occurrence_index): value
-            for name, value in statement.parameters.items()
-            for use in self.uses.get(name, ())
-        }
-        split = Statement(self.split_sql or statement.sql, parameters)
-        return {
-            uses[use_name]: Binding(text)
-            for column, group in groups.items()
-            for use_name, text in resolver.find_key_spellings(split, group, column, type_name).items()
-        }
-
-    def resolve_spellings(
-        self,
-        reader: Reader,
-        statement: Statement,
-        type_names: Mapping[str, str],
-        uncommitted: UncommittedSpellings,
-    ) -> dict[tuple[str, Use], Binding]:
-        """Return the bindings that depend on the stored UUIDs and times, by parameter name and use."""
-        resolver = SpellingResolver(reader, uncommitted)
-        times, uuids = (
-            [
-                name
-                for name in type_names
-                if type_names[name] == kind and type(statement.parameters[name]) is str
+        """Return the bindings of the UUIDs and times that are compared, by parameter name and use."""
+        bindings: dict[tuple[str, Use], Binding] = {}
+        for type_name in FORMATS:
+            items = [
+                (name, use)
+                for name, kind in type_names.items()
+                if kind == type_name and type(statement.parameters[name]) is str
+                for use in self.uses.get(name, ())
+                if use.needs_collation and (type_name == "time" or use.has_type(type_name))
             ]
-            for kind in SPELLED_TYPES
-        )
-        bindings = self._bind_uuids(statement, uuids, resolver) if uuids else {}
-        texts = {name: statement.parameters[name] for name in times}
-        return bindings | self._bind_keys(statement, texts, "time", resolver)
+            if items:
+                bindings |= self._bind_lookups(reader, statement, items, type_name)
+        return bindings
+
+    def _bind_lookups(
+        self, reader: Reader, statement: Statement, items: list[tuple[str, Use]], type_name: str
+    ) -> dict[tuple[str, Use], Binding]:
+        resolver, words = LookupResolver(reader, type_name), set(split_words(statement.sql, SQLITE_SYNTAX))
+        # `use.columns` has only the first branch of a compound query or a conditional expression.
+        has_branches = not words.isdisjoint(_BRANCH_WORDS)
+        is_sorted = not self.description.sort_types.isdisjoint((type_name, None))
+        list_named_columns = cache(lambda: resolver.list_columns(words))
+        bindings = {}
+        for name, use in items:
+            value = get_canonical_text(statement.parameters[name], type_name)
+            if value is None or not use.has_type(type_name):
+                bindings[name, use] = Binding(statement.parameters[name], _TEXT_COLLATIONS[type_name])
+                continue
+            is_direct = bool(use.columns) and not has_branches
+            columns = resolver.resolve_views(use.columns) | (
+                frozenset() if is_direct else list_named_columns()
+            )
+            if use.is_in_range and is_sorted and type_name == "uuid":
+                texts = resolver.list_sorted_texts(value, resolver.resolve_views(use.columns) or columns)
+            else:
+                texts = resolver.list_texts(value, columns) if is_direct or type_name == "uuid" else []
+            if not use.columns and type_name == "uuid":  # It may be compared with a literal.
+                texts = sorted({value, *texts})
+            is_lookup = use.columns and (use.is_listed or use.is_in_equality)
+            if len(texts) == 1:
+                bindings[name, use] = Binding(texts[0])
+            elif texts and is_lookup and len(items) <= _MAX_EXPANDED_VALUE_COUNT:
+                bindings[name, use] = Binding(value, alternatives=texts)
+            else:  # USING ignores the collation of a derived table.
+                text = resolver.choose_text(value, columns) if use.is_derived_output else value
+                bindings[name, use] = Binding(text, _TEXT_COLLATIONS[type_name])
+        return bindings
 
     def convert_statement(
         self, statement: Statement, type_names: Mapping[str, str], resolved: Mapping[tuple[str, Use], Binding]
     ) -> Statement:
         """Return `statement` with its parameters of `type_names` converted for each of their uses.
 
-        `resolved` is the result of `resolve_spellings`.
+        `resolved` is the result of `resolve_lookups`.
         """
         parameters, texts = statement.parameters.copy(), dict[str, list[str]]()
-        collations = set[str]()
+        collations, targets = set[str](), list[Target]()
         for name, type_name in type_names.items():
+            uses = self.uses.get(name) or [Use()]
             bindings = [
                 resolved.get((name, use))
                 or Binding(use.convert_value(parameters[name], type_name), use.get_collation(type_name))
-                for use in self.uses.get(name) or [Use()]
+                for use in uses
             ]
             parameters[name] = bindings[0].value
-            for index, (value, collation, spellings) in enumerate(bindings):
-                own_name = name if repr(value) == repr(bindings[0].value) else _get_use_name(name, index)
-                parameters[own_name] = value
-                if spellings:
-                    use, prefix = self.uses[name][index], _get_use_name(name, index) + SPELLING_INFIX
-                    names = [f"{prefix}{number}" for number in range(len(spellings))]
-                    parameters.update(zip(names, spellings, strict=True))
+            for index, (use, (value, collation, alternatives)) in enumerate(zip(uses, bindings, strict=True)):
+                has_first_target = type_name not in FORMATS or use.target == uses[0].target
+                is_first_value = has_first_target and repr(value) == repr(bindings[0].value)
+                parameters[own_name := name if is_first_value else _get_use_name(name, index)] = value
+                if use.target and type_name in FORMATS:
+                    targets.append((own_name, *use.target))
+                if alternatives:
+                    prefix = _get_use_name(name, index) + _ALTERNATIVE_INFIX
+                    names = [f"{prefix}{number}" for number in range(len(alternatives))]
+                    parameters.update(zip(names, alternatives, strict=True))
                     text = ", ".join(f":{each}" for each in names)
                     texts.setdefault(name, []).append(text if use.is_listed else f"({text})")
                     continue
@@ -262,6 +248,8 @@ class ParameterBinder(Struct, frozen=True):
                 texts.setdefault(name, []).append(
                     f"(:{own_name} COLLATE {collation})" if collation else f":{own_name}"
                 )
+        if targets:  # Only the writer knows the format of a column whose values are all uncommitted.
+            parameters[TARGETS_PARAMETER] = msgpack.encode(targets)
         sql = statement.sql
         if any(text != f":{name}" for name in texts for text in texts[name]):
             remaining = {name: iter(each) for name, each in texts.items()}
@@ -275,10 +263,14 @@ class ParameterBinder(Struct, frozen=True):
 
 
 def _replace_list_equalities(sql: str) -> str:
-    """Return `sql` with IN in place of each `=` that precedes a list of UUID spellings."""
+    """Return `sql` with IN in place of each `=` that precedes a list of alternative texts."""
     tokens, pieces, offset = Tokens(sql, SQLITE_SYNTAX), [], 0
     for index, (text, start, end) in enumerate(tokens.items):
-        if text == "=" and tokens[index + 1] == "(" and _FIRST_SPELLING_PATTERN.fullmatch(tokens[index + 2]):
+        if (
+            text == "="
+            and tokens[index + 1] == "("
+            and _FIRST_ALTERNATIVE_PATTERN.fullmatch(tokens[index + 2])
+        ):
             pieces += [sql[offset:start].removesuffix("="), " IN "]
             offset = end
     return "".join(pieces) + sql[offset:]
@@ -309,7 +301,7 @@ def create_binder(
     def find_format(column: StoredColumn) -> TimestampFormat | None:
         return NATIVE_FORMAT if column == DATETIME_RESULT else sqlite_reader.find_timestamp_format(*column)
 
-    def describe_use(name: str, index: int, is_temporal: bool) -> Use:
+    def describe_use(name: str, is_temporal: bool) -> Use:
         type_name, is_compared = split.parameter_types.get(name), name in split.compared_parameters
         columns = split.parameter_columns.get(name) or split.derived_target_columns.get(name, set())
         formats = set(map(find_format, columns)) if is_temporal else set()
@@ -328,16 +320,16 @@ def create_binder(
             name in split.listed_parameters,
             name in split.equality_parameters,
             name in split.derived_output_parameters,
-            index,
+            min(columns) if columns and not is_compared else None,
             name in split.unconverted_parameters or (is_compared and not columns),
         )
 
     uses = {
         name: [
             describe_use(
-                each, index, name in temporal_names or description.parameter_types.get(name) in TEMPORAL_TYPES
+                each, name in temporal_names or description.parameter_types.get(name) in TEMPORAL_TYPES
             )
-            for index, each in enumerate(names)
+            for each in names
         ]
         for name, names in use_names.items()
     }
@@ -353,18 +345,13 @@ def bind_statements(
     reader: Reader, statements: Sequence[Statement], types: Sequence[Mapping[str, str]]
 ) -> Sequence[Statement]:
     """Convert the `statements` of one transaction. Each has its parameters' type names in `types`."""
-    uncommitted, converted = UncommittedSpellings(), list[Statement]()
-    for statement, type_names in zip(statements, types, strict=True):
-        converted.append(
-            _bind_statement(reader, statement, type_names, uncommitted) if type_names else statement
-        )
-        uncommitted.record_statement(converted[-1])
-    return converted
+    return [
+        _bind_statement(reader, statement, type_names) if type_names else statement
+        for statement, type_names in zip(statements, types, strict=True)
+    ]
 
 
-def _bind_statement(
-    reader: Reader, statement: Statement, type_names: Mapping[str, str], uncommitted: UncommittedSpellings
-) -> Statement:
+def _bind_statement(reader: Reader, statement: Statement, type_names: Mapping[str, str]) -> Statement:
     """Return `statement` with its parameters of `type_names` converted."""
     try:
         reader.describe_statement(statement.sql)
@@ -374,7 +361,7 @@ def _bind_statement(
     decimal_types = tuple((name, kind) for name, kind in type_names.items() if kind == "decimal")
     binder = create_binder(reader, statement.sql, temporal_names, decimal_types)
     try:
-        resolved = binder.resolve_spellings(reader, statement, type_names, uncommitted)
+        resolved = binder.resolve_lookups(reader, statement, type_names)
     except RefusalError as error:
         if error.refusal.code != "unsupported_feature":
             raise

@@ -9,6 +9,7 @@ from typing import Any
 
 from pygwire import messages
 
+from dejima.backends.sqlite.text_formats import FORMATS
 from dejima.engine.interface import Reader
 from dejima.frontends import limits
 from dejima.frontends.pgwire import errors
@@ -16,7 +17,6 @@ from dejima.frontends.pgwire.connection import SqlConnection
 from dejima.frontends.pgwire.errors import FatalError, SqlError, check_limit
 from dejima.frontends.sqlite_sessions.binding import TEMPORAL_TYPES, ParameterBinder, create_binder
 from dejima.frontends.sqlite_sessions.copy_formats import CopyStatement, parse_copy_statement, parse_rows
-from dejima.frontends.sqlite_sessions.spellings import SPELLED_TYPES
 from dejima.frontends.sqlite_sessions.syntax import get_parameter_name
 from dejima.frontends.sqlite_sessions.transaction import Execution, TransactionManager
 from dejima.frontends.sqlite_sessions.values import CONVERTED_TYPES, OIDS_BY_NAME, decode_value, get_type_oid
@@ -45,9 +45,7 @@ async def receive_copy(
     first_insert = _create_insert(statement.table, columns, [[None] * len(columns)])
     binder = await transactions.call_reader(partial(create_binder, sql=first_insert.sql, temporal_names=()))
     while batch := list(islice(rows, max(1, VALUES_PER_INSERT // len(columns)))):
-        insert = await _convert_insert(
-            _create_insert(statement.table, columns, batch), type_names, binder, transactions
-        )
+        insert = _convert_insert(_create_insert(statement.table, columns, batch), type_names, binder)
         execution = Execution(insert, is_write=True, tag="INSERT 0")
         transactions.queue_execution(execution)
         row_count += len(batch)
@@ -104,20 +102,14 @@ def _decode_rows(statement: CopyStatement, data: bytes, oids: list[int]) -> Iter
         raise SqlError(error.sqlstate, f"COPY {statement.table}, row {row_number}: {error}") from None
 
 
-async def _convert_insert(
-    insert: Statement, type_names: list[str], row_binder: ParameterBinder, transactions: TransactionManager
-) -> Statement:
+def _convert_insert(insert: Statement, type_names: list[str], row_binder: ParameterBinder) -> Statement:
     """`type_names` and `row_binder` describe one row of `insert`."""
     names = insert.parameters
     binder = ParameterBinder(row_binder.description, dict(zip(names, cycle(row_binder.uses.values()))))
     types = {
-        name: kind for name, kind in zip(names, cycle(type_names)) if kind in TEMPORAL_TYPES + SPELLED_TYPES
+        name: kind for name, kind in zip(names, cycle(type_names)) if kind in (*TEMPORAL_TYPES, *FORMATS)
     }
-    resolve = partial(
-        binder.resolve_spellings, statement=insert, type_names=types, uncommitted=transactions.spellings
-    )
-    resolved = await transactions.call_reader(resolve) if types else {}
-    return attach_original(binder.convert_statement(insert, types, resolved), insert)
+    return attach_original(binder.convert_statement(insert, types, {}), insert)
 
 
 def _decode_field(field: bytes | None, oid: int, is_binary: bool) -> Any:

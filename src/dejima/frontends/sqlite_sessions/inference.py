@@ -49,8 +49,6 @@ class Description(Struct, frozen=True):
     """Those in a column of a derived table."""
     range_parameters: set[str] = set()
     """Those in a comparison by order, such as `<` or BETWEEN."""
-    target_columns: dict[str, set[StoredColumn]] = {}
-    """By name, the columns in which a parameter is stored."""
     division_parameters: set[str] = set()
     """Those in a division of decimals."""
     untyped_division_parameters: set[str] = set()
@@ -196,8 +194,6 @@ def _describe_parameter(placeholder: exp.Expr, resolver: TypeResolver, descripti
             description.equality_parameters.add(name)
         if isinstance(predicate, exp.LT | exp.LTE | exp.GT | exp.GTE | exp.Between):
             description.range_parameters.add(name)
-    elif columns:
-        description.target_columns.setdefault(name, set()).update(columns)
     elif not description.parameter_columns[name] and placeholder.find_ancestor(exp.CTE, exp.From, exp.Join):
         description.derived_parameters.add(name)
         if isinstance(_find_enclosing_value(placeholder).parent, exp.Select | exp.Tuple):

@@ -31,7 +31,6 @@ from dejima.frontends.sqlite_sessions.inference import (
     find_nested_conditions,
 )
 from dejima.frontends.sqlite_sessions.json_text import rewrite_json_comparisons
-from dejima.frontends.sqlite_sessions.spellings import SPELLED_TYPES
 from dejima.frontends.sqlite_sessions.transaction import Execution, TransactionManager
 from dejima.model.transactions import Refusal, Statement, StatementResult, attach_original
 
@@ -209,14 +208,8 @@ class PreparedStatement:
             return attach_original(rewritten, statement)
         self._check_untyped_divisions(parameters, self._binder.description.untyped_division_parameters)
         types = self._find_converted_types()
-        resolve = partial(
-            self._binder.resolve_spellings,
-            statement=statement,
-            type_names=types,
-            uncommitted=transactions.spellings,
-        )
-        has_spellings = any(kind in SPELLED_TYPES for kind in types.values())
-        resolved = await transactions.call_reader(resolve) if has_spellings else {}
+        resolve = partial(self._binder.resolve_lookups, statement=statement, type_names=types)
+        resolved = await transactions.call_reader(resolve) if self._binder.has_lookups(types) else {}
         converted = self._binder.convert_statement(rewritten, types, resolved)
         sql = await self._resolve_untyped_values(
             converted.sql, parameters, self._binder.ambiguous_names, transactions

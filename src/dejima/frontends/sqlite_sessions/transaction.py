@@ -24,7 +24,6 @@ from dejima.frontends.pgwire.errors import SqlError, check_limit, check_outcome,
 from dejima.frontends.pgwire.tasks import InlineTask
 from dejima.frontends.snapshots import Snapshot
 from dejima.frontends.sqlite_sessions.settings import TRANSACTION_MODES, Settings, SettingValues
-from dejima.frontends.sqlite_sessions.spellings import UncommittedSpellings
 from dejima.frontends.sqlite_sessions.syntax import Translation
 from dejima.model.transactions import (
     CHANGES_PARAMETER,
@@ -103,7 +102,6 @@ class TransactionManager:
         self._initial_settings = self.settings.values
         self.status = TransactionStatus.IDLE
         self._queue: list[Execution] = []
-        self.spellings = UncommittedSpellings()
         self._savepoints: list[Savepoint] = []
         self._session_statement_count = 0
         self._write_results: list[StatementResult] = []
@@ -150,8 +148,6 @@ class TransactionManager:
         check_limit("statement_count", len(self._queue) + 1, limits.MAX_STATEMENT_COUNT)
         self._has_statements = True
         self._has_write |= execution.is_write
-        if execution.is_write:
-            self.spellings.record_statement(execution.statement)
         if not self._has_table_read and not self._has_write:
             self._has_table_read = "from" in split_words(execution.statement.sql, SQLITE_SYNTAX)
         is_writable_block = self.status is not TransactionStatus.IDLE and self._may_write_later()
@@ -330,8 +326,6 @@ class TransactionManager:
 
     def _set_result(self, execution: Execution, result: StatementResult) -> None:
         execution.result = result
-        if self._has_write:
-            self.spellings.record_result(result, execution.statement.sql)
         if execution.tag != "SELECT":
             self._client_state[CHANGES_PARAMETER] = result.row_count
         if result.last_insert_rowid is not None:
