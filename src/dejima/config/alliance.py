@@ -4,12 +4,13 @@ import re
 from collections import Counter
 from collections.abc import Collection
 from pathlib import Path
+from typing import cast, get_args
 
 from dejima import __version__
 from dejima.config.document import Section, load_document, split_address, suggest_name
 from dejima.config.gated_keys import check_gated_keys
 from dejima.config.levels import DEFAULT_PROTOCOL_LEVEL, MAX_PROTOCOL_LEVEL, MIN_PROTOCOL_LEVEL
-from dejima.config.model import Alliance, ColumnType, Group, Settings, SharedTable, Suspension
+from dejima.config.model import Alliance, ColumnType, Group, JoinPolicy, Settings, SharedTable, Suspension
 from dejima.config.templates import PLACEHOLDER, MemberSets, expand_template
 
 ALLIANCE_FILE_NAME = "alliance.toml"
@@ -202,7 +203,7 @@ def _expand_groups(table: Section, member_sets: MemberSets) -> dict[str, Section
     sections: dict[str, Section] = {}
     for key in table.values:
         template = table.get_section(key)
-        template.check_keys(("members", "tables", "for_each"))
+        template.check_keys(("members", "tables", "for_each", "join_policy"))
         if ("for_each" in template.values) != (PLACEHOLDER in key):
             cause = f"a group has for_each exactly if its name contains {PLACEHOLDER}"
             raise table.create_error(key, cause, f'write [groups."NAME_{PLACEHOLDER}"] with for_each = "SET"')
@@ -239,8 +240,18 @@ def _load_groups(document: Section, peers: Collection[str], member_sets: MemberS
             receipts=tuple(
                 sorted(key for key, table in tables.items() if table.get_value("receipts", bool, False))
             ),
+            join_policy=_get_join_policy(section),
         )
     return groups
+
+
+def _get_join_policy(group: Section) -> JoinPolicy:
+    policy = group.get_value("join_policy", str, "unanimous")
+    if policy not in get_args(JoinPolicy):
+        raise group.create_error(
+            "join_policy", f"unknown policy {policy!r}", suggest_name(policy, get_args(JoinPolicy))
+        )
+    return cast(JoinPolicy, policy)
 
 
 def _load_suspension(

@@ -16,6 +16,8 @@ def list_gated_keys(alliance: Alliance, groups: Mapping[str, Group]) -> Iterator
             ("receipts", group.receipts),
         ):
             yield from ((f"groups.{name}.tables.{table}.", key) for table in tables)
+        if group.has_standing_consent:
+            yield f"groups.{name}.", "join_policy"
     if alliance.suspension is not None:
         yield "", "suspension"
 

@@ -17,4 +17,4 @@ DEFAULT_PROTOCOL_LEVEL = 4
 """Of an alliance.toml without the key. It must not follow `MAX_PROTOCOL_LEVEL` in later releases, because
 a node that joins such an alliance later needs the level with which the others began."""
 
-KEY_LEVELS = {"writers": 4, "receipts": 4, "suspendable": 4, "suspension": 4}
+KEY_LEVELS = {"writers": 4, "receipts": 4, "suspendable": 4, "suspension": 4, "join_policy": 4}

@@ -17,6 +17,7 @@ MIN_WIDE_GROUP_SIZE = 128
 
 DEFAULT_RECEIPT_RETENTION_SECONDS = 30 * 86_400
 
+JoinPolicy = Literal["unanimous", "authority"]
 Seconds = Annotated[int, Meta(ge=1, le=10**10)]
 
 
@@ -60,10 +61,16 @@ class Group(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True)
     """By table, the members without which it takes writes while they are suspended, sorted."""
     receipts: tuple[str, ...] = ()
     """The tables whose committed changes each member signs, sorted."""
+    join_policy: JoinPolicy = "unanimous"
+    """With "authority", each member consents to every joiner that the group's `Allowlist` has."""
 
     @property
     def is_wide(self) -> bool:
         return len(self.members) >= MIN_WIDE_GROUP_SIZE
+
+    @property
+    def has_standing_consent(self) -> bool:
+        return self.join_policy == "authority"
 
     def select_suspendable_tables(self, member: str) -> dict[str, SharedTable]:
         return {name: self.tables[name] for name, members in self.suspendable.items() if member in members}
@@ -74,6 +81,14 @@ class Group(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True)
 
     def is_writer(self, member: str, table: str) -> bool:
         return table not in self.writers or member in self.writers[table]
+
+
+class Allowlist(Struct, frozen=True):
+    """The peers that may be members of a group with standing consent."""
+
+    members: tuple[str, ...] = ()
+    suspendable: dict[str, tuple[str, ...]] = {}
+    """As in `Group`. It applies to a member from its join on."""
 
 
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
@@ -138,6 +153,14 @@ class Alliance(Struct, frozen=True, dict=True):
     protocol_level: int = DEFAULT_PROTOCOL_LEVEL
     """With which a new data directory begins, and to which a publication raises the others."""
     suspension: Suspension | None = None
+    allowlists: dict[str, Allowlist] = {}
+    """By group, from the latest publication."""
+
+    def get_allowlist(self, name: str) -> Allowlist:
+        """It is empty without standing consent, and has the members in this file until one is published."""
+        if (group := self.groups.get(name)) is None or not group.has_standing_consent:
+            return Allowlist()
+        return self.allowlists.get(name) or Allowlist(group.members, group.suspendable)
 
     def list_addresses(self, node: str) -> list[str]:
         """Return the address of each replica of `node`, or none for an unknown node."""

@@ -1,9 +1,9 @@
-"""A published alliance.toml, and what a node takes from it: other nodes, but never groups or member sets."""
+"""A published alliance.toml, and what a node takes from it: nodes and allowlists, but never tables."""
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from dejima.config.model import Alliance
+from dejima.config.model import Alliance, Allowlist
 
 PUBLISHER_NAME = "alliance.publisher"
 """The identity of `dejima alliance publish`. It is not a valid node name."""
@@ -25,6 +25,8 @@ class Publication(Struct, frozen=True):
     text: str
     partners: dict[str, tuple[str, ...]] = {}
     """For each peer, the other members of its groups."""
+    allowlists: dict[str, Allowlist] = {}
+    """Of the groups with `join_policy = "authority"`."""
 
 
 class LevelOrder(Struct, frozen=True):
@@ -61,6 +63,24 @@ def list_partners(alliance: Alliance) -> dict[str, tuple[str, ...]]:
         for member in group.members:
             partners.setdefault(member, set()).update(group.members)
     return {peer: tuple(sorted(members - {peer})) for peer, members in partners.items()}
+
+
+def list_allowlists(alliance: Alliance) -> dict[str, Allowlist]:
+    groups = alliance.groups
+    return {name: alliance.get_allowlist(name) for name in groups if groups[name].has_standing_consent}
+
+
+def merge_allowlists(alliance: Alliance, published: dict[str, Allowlist]) -> Alliance:
+    """Return the local `alliance` with the `published` allowlists of its groups with standing consent."""
+    groups, suspension = alliance.groups, alliance.suspension
+    allowlists = {
+        name: each for name, each in published.items() if name in groups and groups[name].has_standing_consent
+    }
+    if suspension is not None:
+        lists = (names for each in allowlists.values() for names in each.suspendable.values())
+        members = set(suspension.members).union(*lists) - {suspension.controller}
+        suspension = replace(suspension, members=tuple(sorted(members)))
+    return replace(alliance, allowlists=allowlists, suspension=suspension)
 
 
 def merge_nodes(alliance: Alliance, own_name: str, published: dict[str, Node]) -> Alliance:

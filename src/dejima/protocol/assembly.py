@@ -237,7 +237,7 @@ class PeerAssembly(AttemptHost):
             coordinator,
             self._key_recovery,
             self._digest_store.get_start_time,
-            self._digest_store.record_offer,
+            self._digest_store.record_earlier_members,
             recovered.suspension,
         )
         groups.suspension_listeners.append(self._router.clear_routes)

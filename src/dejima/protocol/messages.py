@@ -11,6 +11,7 @@ from enum import IntEnum
 from msgspec import Struct
 
 from dejima.config.levels import MIN_PROTOCOL_LEVEL
+from dejima.config.model import Group
 from dejima.engine.copies.range_digests import KeyRanges, RangeSummary
 from dejima.engine.keys.key_changes import KeyHistory
 from dejima.model.changes import Row, RowChange, RowUpdate, SideEffect
@@ -412,6 +413,23 @@ class GroupOffer(_Message, tag=30):
     """The sender joins, and has begun to copy rows from another member."""
     has_invalid_rows: bool = False
     """A proposed view of the sender violates the key or a column type of its table."""
+    subject: str = ""
+    """The member that joins or leaves by standing consent, or "" for a change of the group's terms."""
+    has_missed_keys: bool = False
+    """The sender stays, and has stored the missed keys of each suspended member that the switch omits."""
+
+
+class DefinitionRequest(_Message, tag=118):
+    """The sender wants to join a group with standing consent, whose members its files need not have."""
+
+    group: str
+
+
+class DefinitionReply(_Message, tag=119):
+    group: str
+    definition: Group
+    """The one in effect."""
+    suspended_members: tuple[str, ...]
 
 
 class SwitchRequest(_Message, tag=31):
@@ -419,6 +437,7 @@ class SwitchRequest(_Message, tag=31):
     group: str
     fingerprint: int
     parties: tuple[str, ...]
+    subject: str = ""
 
 
 class SuspensionRequest(_Message, tag=114):
@@ -477,8 +496,8 @@ class CopyChunk(_Message, tag=33):
     switch: AttemptId | None = None
     """The switch that holds the sender's peer lock."""
     timestamp: int = 0
-    members: tuple[str, ...] = ()
-    """Of the sender's definition, if `state` is `MISMATCHED`."""
+    definition: Group | None = None
+    """The sender's, if `state` is `MISMATCHED`."""
     key_history: KeyHistory | None = None
 
 
@@ -567,6 +586,8 @@ Message = (
     | DelegateReply
     | QueueHost
     | GroupOffer
+    | DefinitionRequest
+    | DefinitionReply
     | SwitchRequest
     | ReleaseRequest
     | ReleaseReply

@@ -55,4 +55,15 @@ class EpochReply(_Message, tag=113):
     epochs: dict[str, int]
 
 
-SuspensionMessage = MemberPoll | MemberReport | EpochRequest | EpochReply
+class NeighborRequest(_Message, tag=116):
+    """The sender joins a group of the suspended `members`, which cannot register it at the controller."""
+
+    members: tuple[str, ...]
+
+
+class NeighborReply(_Message, tag=117):
+    epochs: dict[str, int]
+    """Of the request's members. The receiver takes part in the resumption of each that is suspended."""
+
+
+SuspensionMessage = MemberPoll | MemberReport | EpochRequest | EpochReply | NeighborRequest | NeighborReply

@@ -127,7 +127,8 @@ async def start_peer(
     scans = resources.enter_context(closing(ChildScanRunner(launch.database_url, managed_database)))
 
     # A log that was restored to an empty disk is the only record of earlier evictions.
-    records = recovery.state.groups.values()
+    # The members of a group with standing consent need not have been in this peer's file.
+    records = [each for each in recovery.state.groups.values() if not each.definition.has_standing_consent]
     process.reloader.record_nodes(
         {name for record in records for name in (*record.definition.members, *record.former_members)}
     )

@@ -9,11 +9,13 @@ from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
 from dejima.config.launch import Launch
+from dejima.config.model import Allowlist
 from dejima.config.publication import (
     EditReport,
     Node,
     Publication,
     describe_nodes,
+    merge_allowlists,
     merge_generations,
     merge_nodes,
 )
@@ -40,6 +42,8 @@ class _Adoption(Struct):
     """Every node that this node's own file has listed. No publication adds one of them again."""
     reports: dict[str, EditReport] = {}
     """The latest of each other node."""
+    allowlists: dict[str, Allowlist] = {}
+    """The latest of each group. One stays when a publication drops the policy, since members do so later."""
 
     def list_evicting_nodes(self, peer: str) -> set[str]:
         return {sender for sender, report in self.reports.items() if peer in report.evicted_nodes}
@@ -116,7 +120,7 @@ class PublicationStore:
             self._read_time_ms = 1000 * time.time()
 
     def merge_into(self, launch: Launch) -> Launch:
-        """Return `launch`, which comes from the node's own files, with the published nodes."""
+        """Return `launch`, which comes from the node's own files, with the published nodes and allowlists."""
         report = self.build_report(launch)
         overridden_names = report.evicted_nodes.union(report.edited_nodes, self._list_confirmed_edits(launch))
         nodes = {
@@ -125,7 +129,9 @@ class PublicationStore:
             if name not in overridden_names
             and (name in launch.alliance.addresses or not self._is_evicted_elsewhere(name, launch))
         }
-        alliance = merge_nodes(launch.alliance, launch.name, nodes)
+        alliance = merge_allowlists(
+            merge_nodes(launch.alliance, launch.name, nodes), self._adoption.allowlists
+        )
         return self.raise_generations(replace(launch, alliance=alliance))
 
     def raise_generations(self, launch: Launch) -> Launch:
@@ -199,6 +205,7 @@ class PublicationStore:
             is_late=publication.version < self._read_time_ms,
             generations=self._adoption.collect_generations(),
             partners=publication.partners,
+            allowlists=self._adoption.allowlists | publication.allowlists,
         )
         self._write_file(self._file.with_name("published-alliance.toml"), publication.text.encode())
         self._store_adoption(_add_revocations(adoption, [self.signed_publication], launch))

@@ -15,7 +15,14 @@ from dejima.config.document import read_text, suggest_name
 from dejima.config.launch import NodeLaunch
 from dejima.config.levels import MAX_PROTOCOL_LEVEL, MIN_PROTOCOL_LEVEL
 from dejima.config.model import Alliance
-from dejima.config.publication import PUBLISHER_NAME, LevelOrder, Publication, describe_nodes, list_partners
+from dejima.config.publication import (
+    PUBLISHER_NAME,
+    LevelOrder,
+    Publication,
+    describe_nodes,
+    list_allowlists,
+    list_partners,
+)
 from dejima.config.tokens import check_file_mode
 from dejima.errors import DejimaError
 from dejima.runtime.connection import Connection
@@ -61,7 +68,14 @@ def publish_alliance(
         )
     version, text = time.time_ns() // 1_000_000, read_text(directory / ALLIANCE_FILE_NAME)
     content = msgpack.encode(
-        Publication(alliance.name, version, describe_nodes(alliance), text, list_partners(alliance))
+        Publication(
+            alliance.name,
+            version,
+            describe_nodes(alliance),
+            text,
+            list_partners(alliance),
+            list_allowlists(alliance),
+        )
     )
     announcement = Announcement(version, certificates.sign_document(authority, content))
     reachable_nodes = [node for node, reply in replies.items() if isinstance(reply, Capabilities)]

@@ -193,5 +193,5 @@ class CopySource:
                 session.history_scan.close()
         chunk = CopyChunk(request.group, request.session, request.sequence, state)
         if state is CopyState.MISMATCHED:
-            chunk.members = self._groups.records[request.group].definition.members
+            chunk.definition = self._groups.records[request.group].definition
         self._outbox.send(sender, chunk)

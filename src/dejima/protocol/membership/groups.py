@@ -21,6 +21,7 @@ from dejima.protocol.refusals import create_suspension_refusal
 MEMBER_STAGES = (Stage.STARTED, Stage.STOPPED)
 """The other members count on this one, so only a switch changes its views or its membership."""
 
+_NEIGHBOR_STAGES = (*MEMBER_STAGES, Stage.INITIAL, Stage.COPYING)
 _MAX_DEFERRED_DELTA_COUNT = 4096
 
 
@@ -166,11 +167,9 @@ class Groups:
             listener()
         return changed_groups
 
-    def list_neighbors(self) -> set[str]:
-        """Return the other members of the groups that this peer is in, or is copying."""
-        states = (
-            state for name, state in self.states.items() if self.records[name].stage is not Stage.JOINING
-        )
+    def list_neighbors(self, stages: Sequence[Stage] = _NEIGHBOR_STAGES) -> set[str]:
+        """Return the other members of the groups at `stages`, by default also of those being copied."""
+        states = (state for name, state in self.states.items() if self.records[name].stage in stages)
         return {member for state in states for member in state.neighbors}
 
     def set_stage(self, name: str, stage: Stage, checksum: int | None = None) -> None:
@@ -203,6 +202,11 @@ class Groups:
             if record is not None and sender in (*record.definition.members, *record.former_members):
                 return _INACTIVE
         raise ProtocolViolationError(f"{sender} and {self._roster.name} do not share group {name!r}")
+
+    def check_copy_partner(self, name: str, sender: str) -> None:
+        """Under standing consent `sender` may guess wrongly that this peer is a member, and is declined."""
+        if name in self.states and not self.records[name].definition.has_standing_consent:
+            self.get_common_group(name, sender)
 
     def defer_delta(self, sender: str, delta: Delta) -> bool:
         """Keep `delta` and return True if its configuration may be about to take effect here."""

@@ -104,6 +104,8 @@ class InstallationRequest:
     """Only check the witness sets and the migration of `files`, and install nothing."""
     released_group: str = ""
     """Drop the retained views of this group. `files` are those that are installed."""
+    is_forced: bool = False
+    """Compile the shares although `files` are installed, because a group's record has changed."""
     is_activated: bool = False
     is_started: bool = False
     is_migrated: bool = False
@@ -184,7 +186,7 @@ class Installer:
         self._outbox.log(self.record)
         self.error, self._lock_tick = "", self._clock.tick
         if files == self.files and not (
-            self.pending or request.released_group or self._needs_migration(files)
+            self.pending or request.released_group or request.is_forced or self._needs_migration(files)
         ):
             self._accept_request(request)
             self._on_installed()
@@ -261,7 +263,11 @@ class Installer:
                 self._outbox.log(record)
         self._outbox.request_sync()
         self.files = files
-        self._groups.targets = files.create_targets(records)
+        self.update_targets()
+
+    def update_targets(self) -> None:
+        """Follow a change of the installed files, or of the members in a group's record."""
+        self._groups.targets = self.files.create_targets(self._groups.records)
         self._update_alliance()
 
     def reinstall_files(self) -> Procedure[None]:

@@ -1,11 +1,13 @@
 """Brings the configuration in effect in line with a member's files. Without a difference it is inactive."""
 
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from functools import partial
 from random import Random
 from typing import Any
 
-from dejima.config.model import PeerConfig
+from msgspec.structs import replace
+
+from dejima.config.model import Group, PeerConfig
 from dejima.engine.interface import Commit, Step, StepResult
 from dejima.engine.jobs import Procedure, ReserveKeys
 from dejima.model.transactions import Refusal
@@ -20,16 +22,19 @@ from dejima.protocol.consensus.logged_delivery import LoggedDelivery
 from dejima.protocol.interface import PeerStatus
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
+from dejima.protocol.membership.admission import Admissions
 from dejima.protocol.membership.copy_receiver import Receivers, RowWriter
 from dejima.protocol.membership.copy_source import CopySource
 from dejima.protocol.membership.evicted_rows import EvictedRows
 from dejima.protocol.membership.eviction import Evictions
-from dejima.protocol.membership.groups import Groups, compute_fingerprint
+from dejima.protocol.membership.groups import MEMBER_STAGES, Groups, compute_fingerprint
 from dejima.protocol.membership.installation import InstallationRequest, Installer
 from dejima.protocol.membership.key_recovery import KeyRecovery
+from dejima.protocol.membership.member_lists import may_adopt_members
 from dejima.protocol.membership.negotiation import Negotiator
-from dejima.protocol.membership.plan import Files
+from dejima.protocol.membership.plan import Files, replace_members
 from dejima.protocol.membership.progress import describe_progress
+from dejima.protocol.membership.proposal import Proposal
 from dejima.protocol.membership.resynchronization import Resynchronizer
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.manager import Suspensions
@@ -78,10 +83,11 @@ class Reconfiguration:
         coordinator: Coordinator,
         key_recovery: KeyRecovery,
         get_history_start_time: Callable[[str], float],
-        record_offer: Callable[[str, messages.GroupOffer], None],
+        record_earlier_members: Callable[[str, Iterable[str]], None],
         suspension: SuspensionState,
     ) -> None:
-        self._record_offer = record_offer
+        self._record_earlier_members = record_earlier_members
+        self._outbox = outbox
         self._roster = roster
         self._clock = clock
         self._jobs = jobs
@@ -130,6 +136,7 @@ class Reconfiguration:
             switch_attempts,
             suspension,
             self._activate,
+            self._adopt_members,
         )
         self._switches = switches = Switches(
             roster,
@@ -142,8 +149,10 @@ class Reconfiguration:
             participant,
             coordinator,
             receivers,
-            self.suspensions.member.find_obstacle,
+            self.suspensions.find_obstacle,
+            self.suspensions.omissions.prepare_join,
         )
+        self._admissions = Admissions(roster, outbox, random, groups, installer, record_earlier_members)
         self._negotiator = Negotiator(
             roster,
             clock,
@@ -157,6 +166,8 @@ class Reconfiguration:
             switches,
             attempts,
             apply_queue,
+            self._admissions,
+            self.suspensions.omissions,
         )
         self._evictions = Evictions(roster, outbox, groups, consensus, transactions, attempts, delivery)
         self.resynchronizer = Resynchronizer(
@@ -178,7 +189,9 @@ class Reconfiguration:
         self.suspensions.epochs.listeners.append(self._handle_epochs)
         apply_queue.observer = self
         self.proposals = self.suspensions.member.proposals = self._negotiator.proposals
-        self._withdrawals = Withdrawals(groups, self.proposals, self._installer.get_uninstalled_start_files)
+        self._withdrawals = Withdrawals(
+            groups, self._negotiator.list_proposals, self._installer.get_uninstalled_start_files
+        )
         self._evicted_rows = EvictedRows(roster.name, groups, scans)
         tracker.find_refusal = self._find_refusal
         self.find_read_refusal: Callable[[str], Refusal | None] = lambda _: None
@@ -196,6 +209,22 @@ class Reconfiguration:
             self._source.end_sessions(member=member)
         if self._fencing.is_resynchronizing:
             self.resynchronizer.restart_round()
+        self._negotiator.update_parties()
+
+    def _adopt_members(self, name: str, definition: Group) -> None:
+        """Apply the switches of group `name` that have omitted this peer, because it is suspended."""
+        record = self.records[name]
+        if not may_adopt_members(record.definition, definition):
+            return
+        record = replace_members(record, definition)
+        if is_removed := self._roster.name not in definition.members:
+            record = replace(self.records[name], stage=Stage.JOINING, checksum=None)
+        self._groups.set_record(record)
+        self._outbox.log(record)
+        self._installer.update_targets()
+        self._restart_proposals()
+        if is_removed and (files := self.get_settled_files()) and not self._installer.error:
+            self.request_installation(InstallationRequest(files, is_forced=True))
 
     def _find_refusal(self, step: Step, result: StepResult) -> Refusal | None:
         """Check after the trial, because a copy can begin while an admitted write waits."""
@@ -297,6 +326,8 @@ class Reconfiguration:
     def create_handlers(self) -> dict[type, _Handler]:
         return {
             messages.GroupOffer: self._wrap_handler(self._handle_offer),
+            messages.DefinitionRequest: self._wrap_handler(self._admissions.handle_request),
+            messages.DefinitionReply: self._wrap_handler(self._negotiator.handle_definition),
             messages.SwitchRequest: self._wrap_handler(self._handle_switch_request),
             messages.CopyRequest: self._wrap_handler(self._handle_copy_request),
             messages.CopyChunk: self._handle_chunk,
@@ -316,21 +347,22 @@ class Reconfiguration:
         return handle_message
 
     def _handle_offer(self, sender: str, offer: messages.GroupOffer) -> None:
-        self._record_offer(sender, offer)
+        if offer.nonce != 0 and offer.stage in MEMBER_STAGES and not offer.is_receiver_member:
+            self._record_earlier_members(offer.group, [sender])
         self._negotiator.handle_offer(sender, offer)
 
     def _handle_switch_request(self, sender: str, request: SwitchRequest) -> None:
-        proposal = self.proposals.get(request.group)
-        if proposal is None or sender not in proposal.offers:
+        proposal = self._negotiator.get_proposal(request.group, request.subject)
+        if not request.subject and (proposal is None or sender not in proposal.offers):
             self._groups.get_common_group(request.group, sender)
         self._switches.handle_request(sender, request, proposal)
 
     def _handle_copy_request(self, sender: str, request: CopyRequest) -> None:
-        self._groups.get_common_group(request.group, sender)
+        self._groups.check_copy_partner(request.group, sender)
         self._source.handle_request(sender, request)
 
     def _handle_chunk(self, sender: str, chunk: messages.CopyChunk) -> None:
-        self._groups.get_common_group(chunk.group, sender)
+        self._groups.check_copy_partner(chunk.group, sender)
         self._receivers.handle_chunk(sender, chunk)
         self.suspensions.handle_chunk(sender, chunk)
 
@@ -350,6 +382,7 @@ class Reconfiguration:
             if fencing.is_approved and self.suspensions.recovery.fetch_epochs():
                 tracker.advance_scans()
                 if self.resynchronizer.advance_repair():
+                    self._installer.update_targets()
                     self._restart_proposals()
             return
         if fencing.is_current:
@@ -383,7 +416,7 @@ class Reconfiguration:
                 self._participant.handle_delta(sender, delta)
 
     def _restart_proposals(self) -> None:
-        for name in self._groups.records | self.proposals:
+        for name in self._groups.records | {each.target.group: None for each in self.proposals.values()}:
             self._source.end_sessions(name)
             self._negotiator.restart_proposal(name)
         self._negotiator.repairable_groups = ()
@@ -420,15 +453,8 @@ class Reconfiguration:
     def find_view(self, sender: str, request: CopyRequest | SummaryRequest) -> str | None:
         """Return the name under which the database has the requested views, if `sender` may see them."""
         if request.is_proposed:
-            proposal = self.proposals.get(request.group)
-            if proposal is None or proposal.copy is None or sender not in proposal.target.definition.members:
-                return None
-            has_consent = proposal.offer.stage is Stage.INITIAL or not proposal.list_missing_consents()
-            return (
-                proposal.copy.view
-                if has_consent and proposal.offer.fingerprint == request.fingerprint
-                else None
-            )
+            copy = self._find_proposed_copy(sender, request)
+            return copy.view if copy else None
         state = self._groups.states.get(request.group)
         if state is None:
             return None
@@ -440,11 +466,27 @@ class Reconfiguration:
         is_shared = sender in record.definition.members and record.stage not in (Stage.JOINING, Stage.COPYING)
         return request.group if is_shared else None
 
+    def _find_proposed_copy(self, sender: str, request: CopyRequest | SummaryRequest) -> TrackedCopy | None:
+        def is_match(proposal: Proposal) -> bool:
+            definition = proposal.target.definition
+            suspended_members = proposal.suspended_members if isinstance(request, SummaryRequest) else ()
+            return (
+                sender in definition.members
+                and request.fingerprint == compute_fingerprint(definition, suspended_members)
+                and (proposal.offer.stage is Stage.INITIAL or not proposal.list_missing_consents())
+            )
+
+        return next(
+            (each.copy for each in self._negotiator.list_proposals(request.group) if is_match(each)), None
+        )
+
     def _find_copy(self, sender: str, request: CopyRequest) -> TrackedCopy | None:
+        if request.is_proposed:
+            copy = self._find_proposed_copy(sender, request)
+            return copy and self._tracker.track_copy(copy.view, copy.tables)
         if (view := self.find_view(sender, request)) is None:
             return None
-        records = self._groups.targets if request.is_proposed else self._groups.records
-        return self._tracker.track_copy(view, records[request.group].definition.tables)
+        return self._tracker.track_copy(view, self._groups.records[view].definition.tables)
 
     def add_progress(self, status: PeerStatus) -> PeerStatus:
         installer, status.unreleased_groups = self._installer, self._evicted_rows.members_by_group.copy()

@@ -13,17 +13,20 @@ from msgspec.structs import replace
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock
 from dejima.protocol.consensus.fencing import Fencing
-from dejima.protocol.membership import plan
+from dejima.protocol.membership import member_lists, plan
+from dejima.protocol.membership.admission import Admissions
 from dejima.protocol.membership.copy_receiver import Receivers
 from dejima.protocol.membership.groups import MEMBER_STAGES, Groups, compute_fingerprint
 from dejima.protocol.membership.installation import Installer
-from dejima.protocol.membership.proposal import Proposal
+from dejima.protocol.membership.proposal import Proposal, format_key
 from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.suspension.omissions import Omissions
 from dejima.protocol.membership.switch import Switches
 from dejima.protocol.membership.tracking import TrackedCopy, Tracker
-from dejima.protocol.messages import GroupOffer, Stage
+from dejima.protocol.messages import DefinitionReply, GroupOffer, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
+from dejima.protocol.records import GroupRecord
 from dejima.protocol.sequencer.apply_queue import ApplyQueue
 
 _OFFER_INTERVAL_TICKS = 15
@@ -45,21 +48,36 @@ class Negotiator:
     _switches: Switches
     _attempts: AttemptTable
     _apply_queue: ApplyQueue
+    _admissions: Admissions
+    _omissions: Omissions
 
     def __post_init__(self) -> None:
         self.proposals: dict[str, Proposal] = {}
+        """By `Proposal.key`."""
+        self._subject_keys: dict[str, dict[str, None]] = {}
+        """By group, the keys of the proposals for other members, including some that have ended."""
         self._finished_nonces: RecentMap[int, float] = RecentMap(4096)
         """Until when the late offers of each finished proposal must not start another scan."""
         self._stop_times: dict[tuple[str, str], float] = {}
         """By group and member, when that member last reported that it has stopped the group."""
         self.repairable_groups: Container[str] = ()
 
+    def get_proposal(self, name: str, subject: str) -> Proposal | None:
+        proposal = self.proposals.get(format_key(name, subject, self._roster.name))
+        return proposal if proposal and proposal.offer.subject == subject else None
+
+    def list_proposals(self, name: str) -> list[Proposal]:
+        keys = (name, *self._subject_keys.get(name, ())) if self.proposals else ()
+        return [self.proposals[key] for key in keys if key in self.proposals]
+
     def restart_proposal(self, name: str) -> None:
-        """Drop the proposal for group `name`, and make a new one if the files ask for a change.
+        """Drop the proposals for group `name`, and make new ones if the files ask for a change.
 
         For `repairable_groups`, a first start with differing copies continues as a join, during which
         members can repair their rows.
         """
+        for key in self._subject_keys.pop(name, ()):
+            self.proposals.pop(key, None)
         proposal = self.proposals.pop(name, None)
         if name in self.repairable_groups and proposal and proposal.has_other_initial_rows():
             self._begin_join(name)
@@ -67,10 +85,55 @@ class Negotiator:
         if not self._switches.is_switching(name):
             self._groups.expected.pop(name, None)
         self._tracker.drop_copies(plan.list_views(name))
-        if name in self._groups.records and plan.needs_switch(
-            self._groups.records[name], self._groups.targets[name]
-        ):
-            self._create_proposal(name, is_requested=True)
+        if (record := self._groups.records.get(name)) is None:
+            return
+        target = self._groups.targets[name]
+        if definition := self._admissions.create_join_definition(name):
+            self._create_proposal(
+                replace(target, definition=definition), self._roster.name, is_requested=True
+            )
+        elif plan.needs_switch(record, target):
+            remaining = member_lists.remove_member(record.definition, self._roster.name)
+            is_subject = (
+                record.stage in MEMBER_STAGES
+                and remaining.has_standing_consent
+                and target.definition == remaining
+            )
+            self._create_proposal(target, self._roster.name if is_subject else "", is_requested=True)
+        for member in self._admissions.list_removed_members(name):
+            if removal := self._create_subject_target(name, member):
+                self._create_proposal(removal, member, is_requested=True)
+
+    def _create_subject_target(self, name: str, subject: str) -> GroupRecord | None:
+        if definition := self._admissions.create_definition(name, subject, self.proposals.get(name)):
+            return replace(plan.replace_members(self._groups.records[name], definition), stage=Stage.STARTED)
+        return None
+
+    def handle_definition(self, sender: str, reply: DefinitionReply) -> None:
+        if self._switches.is_switching(reply.group):
+            return
+        if self._admissions.handle_reply(sender, reply):
+            self._begin_join(reply.group)
+            self.restart_proposal(reply.group)
+        self.update_parties()
+
+    def update_parties(self) -> None:
+        """Follow a suspension or a resumption."""
+        for proposal in self.proposals.values():
+            if proposal.may_omit_members:
+                self._update_parties(proposal)
+
+    def _update_parties(self, proposal: Proposal) -> None:
+        """A joiner has no vote in suspensions yet, so it follows the report of a member."""
+        name = proposal.target.group
+        members: tuple[str, ...] = ()
+        if proposal.may_omit_members and (reply := self._admissions.replies.get(name)):
+            members = self._omissions.select_members(reply.definition, reply.suspended_members)
+        elif proposal.may_omit_members:
+            members = self._omissions.select_members(
+                self._groups.records[name].definition, self._groups.suspended_members
+            )
+        proposal.set_suspended_members(members)
 
     def _begin_join(self, name: str) -> None:
         if self._groups.records[name].stage is Stage.INITIAL:
@@ -84,24 +147,29 @@ class Negotiator:
 
     def finish_proposal(self, name: str) -> None:
         self._stop_times = {key: time for key, time in self._stop_times.items() if key[0] != name}
-        if name in self.proposals:
-            for nonce in self.proposals[name].collect_nonces().values():
+        for proposal in self.list_proposals(name):
+            for nonce in proposal.collect_nonces().values():
                 self._finished_nonces.put(nonce, self._clock.now + _OFFER_LIFETIME_TICKS * TICK_SECONDS)
         self.restart_proposal(name)
 
     def handle_offer(self, sender: str, offer: GroupOffer) -> None:
         name, tick = offer.group, self._clock.tick
-        if name not in self.proposals:
+        proposal = self.get_proposal(name, offer.subject)
+        if proposal is None and offer.subject:
+            proposal = self._answer_subject_offer(sender, offer)
+        if proposal is None and (offer.subject or name in self.proposals):
+            return
+        if proposal is None:
             expiry_time = self._finished_nonces.get(offer.nonce) or 0.0  # An idle peer counts no ticks.
             if not offer.is_requested or self._clock.now < expiry_time:
                 return
         if offer.stage is Stage.STOPPED and self._groups.has_member(name, sender):
             self._stop_times[name, sender] = self._clock.now
-        if name not in self.proposals:
-            if not self._answer_offer(sender, offer):
+        if proposal is None:
+            target = self._installer.files.create_target(name, self._groups.records.get(name))
+            if not self._answer_offer(sender, offer, target):
                 return
-            self._create_proposal(name, is_requested=False)
-        proposal = self.proposals[name]
+            proposal = self._create_proposal(target, "", is_requested=False)
         is_new = sender not in proposal.offers or proposal.offers[sender].nonce != offer.nonce
         if (
             is_new and not proposal.target.definition.is_wide
@@ -109,10 +177,21 @@ class Negotiator:
             proposal.send_tick = min(proposal.send_tick, tick + 1)
         proposal.offers[sender], proposal.offer_ticks[sender] = offer, tick
 
-    def _answer_offer(self, sender: str, offer: GroupOffer) -> bool:
+    def _answer_subject_offer(self, sender: str, offer: GroupOffer) -> Proposal | None:
+        """Take part if the subject itself asks. After a refusal, no party counts an earlier consent."""
+        is_late = self._clock.now < (self._finished_nonces.get(offer.nonce) or 0.0)
+        if is_late or not offer.nonce or offer.subject == self._roster.name:
+            return None
+        target = self._create_subject_target(offer.group, offer.subject)
+        if target is None or compute_fingerprint(target.definition) != offer.fingerprint:
+            self._outbox.send(sender, GroupOffer(offer.group, 0, Stage.LEFT, subject=offer.subject))
+        elif sender == offer.subject and offer.is_requested:
+            return self._create_proposal(target, offer.subject, is_requested=False)
+        return None
+
+    def _answer_offer(self, sender: str, offer: GroupOffer, target: GroupRecord) -> bool:
         """Return whether to take part in a switch that only `sender` needs. If not, tell it why."""
         record = self._groups.records.get(offer.group)
-        target = self._installer.files.create_target(offer.group, record)
         answer = GroupOffer(offer.group, compute_fingerprint(target.definition), target.stage)
         if answer.fingerprint == offer.fingerprint:
             if record is None or record.checksum is None or offer.stage is not Stage.INITIAL:
@@ -122,22 +201,36 @@ class Negotiator:
         self._outbox.send(sender, answer)
         return False
 
-    def _create_proposal(self, name: str, *, is_requested: bool) -> None:
-        record = self._groups.records.get(name)
-        target = self._installer.files.create_target(name, record)
-        record = record or target
+    def _create_proposal(self, target: GroupRecord, subject: str, *, is_requested: bool) -> Proposal:
+        name = target.group
+        record = self._groups.records.get(name, target)
         old_members = record.definition.members if record.stage in MEMBER_STAGES else ()
         parties = {self._roster.name, *old_members, *target.definition.members} & self._roster.listed_peers
-        offer = GroupOffer(name, compute_fingerprint(target.definition), record.stage)
+        offer = GroupOffer(name, compute_fingerprint(target.definition), record.stage, subject=subject)
         offer.nonce, offer.is_requested = 1 + self._random.getrandbits(62), is_requested
         keeps_view = record.stage is Stage.STARTED and plan.has_same_views(record, target)
         # A member that was evicted while it was down does not know that it joins.
         adds_member = not set(target.definition.members) <= set(old_members)
         offer.has_new_view = target.stage is Stage.STARTED and (adds_member or not keeps_view)
-        self.proposals[name] = Proposal(
-            self._roster.name, target, tuple(sorted(parties)), {self._roster.name: offer}
+        proposal = Proposal(self._roster.name, target, {self._roster.name: offer}, frozenset(parties))
+        proposal.is_omitted = record.stage is Stage.LEFT and self._fencing.first_identifier > 0
+        proposal.is_unlisted = self._admissions.is_joining(name) and not self._admissions.is_listed(name)
+        remaining = member_lists.select_members(record.definition, self._roster.listed_peers)
+        only_evicts = (
+            keeps_view
+            and remaining != record.definition
+            and compute_fingerprint(remaining) == offer.fingerprint
         )
-        self.proposals[name].is_omitted = record.stage is Stage.LEFT and self._fencing.first_identifier > 0
+        proposal.may_omit_members = record.stage is not Stage.STOPPED and (bool(subject) or only_evicts)
+        self._update_parties(proposal)
+        self.proposals[proposal.key] = proposal
+        if proposal.key != name:
+            self._subject_keys.setdefault(name, {})[proposal.key] = None
+        elif record.stage is Stage.STARTED and record.definition.has_standing_consent:
+            proposal.withdraws_data = plan.may_withdraw_data(
+                record, target, self._tracker.scans.get_catalog().dialect
+            )
+        return proposal
 
     def _track_copy(self, proposal: Proposal) -> None:
         """A late offer must not leave a copy tracked: a switch needs all members' checksums or none."""
@@ -149,15 +242,21 @@ class Negotiator:
             proposal.copy = self._tracker.track_copy(view, target.definition.tables)
 
     def advance_proposals(self) -> None:
-        for name, proposal in list(self.proposals.items()):
-            if self._switches.is_switching(name):
+        for key, proposal in list(self.proposals.items()):
+            name = proposal.target.group
+            if self._switches.is_switching(name) or proposal.is_unlisted:
                 continue
+            if self._admissions.is_joining(name) and self._clock.tick >= proposal.request_tick:
+                proposal.request_tick = self._clock.tick + _OFFER_INTERVAL_TICKS
+                self._admissions.request_definition(name)
+                if proposal.offer.subject and not proposal.list_missing_consents():
+                    self._omissions.request_registration(proposal)
             for party, tick in list(proposal.offer_ticks.items()):
                 if self._clock.tick - tick > _OFFER_LIFETIME_TICKS:
                     del proposal.offers[party], proposal.offer_ticks[party]
             self._track_copy(proposal)
             if not any(offer.is_requested for offer in proposal.list_consenting_offers()):
-                del self.proposals[name]
+                del self.proposals[key]
             elif proposal.copy is not None and proposal.copy.invalid_row_cause:
                 self._refuse_invalid_rows(proposal, proposal.copy)
             elif proposal.offer.stage is Stage.INITIAL:
@@ -223,6 +322,7 @@ class Negotiator:
             own.is_partial = own.stage is Stage.COPYING or bool(
                 self._groups.records.get(name, proposal.target).copied_tables
             )
+        own.has_missed_keys = bool(proposal.suspended_members) and self._omissions.has_missed_keys(proposal)
         proposal.obstacle = self._switches.find_obstacle(proposal)
         own.is_ready = not (digests is None or leader is None or proposal.is_omitted or proposal.obstacle)
         if (

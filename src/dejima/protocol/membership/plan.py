@@ -7,9 +7,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from dejima.config.model import Alliance, Group, PeerConfig, Share
+from dejima.protocol.membership import member_lists
 from dejima.protocol.membership.groups import MEMBER_STAGES, compute_fingerprint
 from dejima.protocol.messages import Stage
 from dejima.protocol.records import GroupRecord, RetainedViews
+from dejima.rules.views.extensions import only_adds_columns
+from dejima.sql.dialect import Dialect
 
 PROPOSED_SUFFIX = "__next"
 RETAINED_SUFFIX = "__left"
@@ -33,13 +36,30 @@ class Files(NamedTuple):
         targets = {}
         for name, record in records.items():
             definition = self.alliance.groups.get(name, _NO_GROUP)
+            if record and record.stage in MEMBER_STAGES and record.definition.has_standing_consent:
+                definition = self._apply_join_policy(name, record.definition, definition)
             stage = Stage.STARTED if self.config.name in definition.members else Stage.LEFT
-            known = {*record.definition.members, *record.former_members} if record else set()
-            former_members = tuple(sorted(known.difference(definition.members)))
+            former_members = _list_former_members(record, definition) if record else ()
             targets[name] = GroupRecord(name, stage, definition, tuple(shares[name]), former_members)
             if record is not None and stage is Stage.LEFT:
                 targets[name].retained = self._retain_views(record)
         return targets
+
+    def _apply_join_policy(self, name: str, current: Group, definition: Group) -> Group:
+        """Other members join and leave by proposals of their own, while enough of them would remain."""
+        peer, allowed_members = self.config.name, self.alliance.get_allowlist(name).members
+        if peer in definition.members and not definition.has_standing_consent:
+            return definition
+        if peer in definition.members and peer in allowed_members:
+            remaining = member_lists.select_members(current, self.alliance.peers.keys() & allowed_members)
+            return (
+                member_lists.copy_members(definition, current)
+                if member_lists.is_viable(remaining)
+                else definition
+            )
+        remaining = member_lists.remove_member(current, peer)
+        is_viable = member_lists.is_viable(member_lists.select_members(remaining, self.alliance.peers))
+        return remaining if is_viable else definition
 
     def _retain_views(self, record: GroupRecord) -> RetainedViews | None:
         """A view that another share repeats has no rows that only the evicted members saw."""
@@ -49,6 +69,16 @@ class Files(NamedTuple):
         views = {(share.view, share.datalog_text) for share in self.config.shares}
         shares = tuple(share for share in record.shares if (share.view, share.datalog_text) not in views)
         return RetainedViews(replace(record.definition, members=others), shares) if shares else None
+
+
+def _list_former_members(record: GroupRecord, definition: Group) -> tuple[str, ...]:
+    return tuple(sorted({*record.definition.members, *record.former_members}.difference(definition.members)))
+
+
+def replace_members(record: GroupRecord, definition: Group) -> GroupRecord:
+    """Return `record` after a switch to `definition`, which has the same terms."""
+    former_members = _list_former_members(record, definition)
+    return replace(record, definition=definition, former_members=former_members, checksum=None)
 
 
 def release_record(record: GroupRecord) -> GroupRecord:
@@ -73,6 +103,25 @@ def has_same_views(record: GroupRecord, target: GroupRecord) -> bool:
         for entry in (record, target)
     )
     return first == second
+
+
+def may_withdraw_data(record: GroupRecord, target: GroupRecord, dialect: Dialect) -> bool:
+    """Return False only if `target` shows every value that `record` shows."""
+    new_shares = {share.table: share for share in target.shares}
+    for share in record.shares:
+        if target.stage is Stage.LEFT or (new_share := new_shares.get(share.table)) is None:
+            return True
+        old_table, new_table = record.definition.tables[share.table], target.definition.tables[share.table]
+        if old_table.key != new_table.key or not old_table.columns.items() <= new_table.columns.items():
+            return True
+        added_columns = new_table.columns.keys() - old_table.columns.keys()
+        if (share.view, share.datalog_text) != (new_share.view, new_share.datalog_text) and not (
+            share.view
+            and new_share.view
+            and only_adds_columns(share.view, new_share.view, added_columns, dialect)
+        ):
+            return True
+    return False
 
 
 def needs_switch(record: GroupRecord, target: GroupRecord) -> bool:

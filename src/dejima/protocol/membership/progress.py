@@ -18,6 +18,8 @@ def describe_progress(proposal: "Proposal", receiver: "CopyReceiver | None") -> 
             "this member was resynchronized without the group, and may lack its rows; "
             "have all members restore the definition in effect, and leave after the copy"
         )
+    if proposal.is_unlisted:
+        return f"waiting for the authority to publish {proposal.peer} as a member"
     if proposal.is_refused():
         return _describe_refusal(proposal, receiver)
     if proposal.copy is not None and proposal.copy.digests is None:
@@ -28,6 +30,11 @@ def describe_progress(proposal: "Proposal", receiver: "CopyReceiver | None") -> 
     if proposal.offer.stage is Stage.INITIAL:
         hub = proposal.parties[0]
         return f"waiting to compare shared tables with {', '.join(missing) if hub == proposal.peer else hub}"
+    if missing and proposal.offer.subject in proposal.target.definition.members:
+        return (
+            f"waiting for the consent of {', '.join(missing)}: each needs a publication that lists "
+            f"{proposal.offer.subject}, and files that have the join_policy and withdraw nothing"
+        )
     if missing:
         return f"waiting for {', '.join(missing)} to install the same definition"
     if proposal.obstacle:

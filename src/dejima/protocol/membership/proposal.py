@@ -7,20 +7,38 @@ from dejima.protocol.messages import GroupOffer, Stage
 from dejima.protocol.records import GroupRecord
 
 
+def format_key(group: str, subject: str, peer: str) -> str:
+    """Identify a proposal at `peer`. That of its own files has the group's name."""
+    return group if subject in ("", peer) else f"{group}/{subject}"
+
+
 @dataclass(slots=True, eq=False)
 class Proposal:
     peer: str
     target: GroupRecord
-    parties: tuple[str, ...]
-    """The old and the new members, except evicted ones. Each must consent and vote."""
     offers: dict[str, GroupOffer]
     """The latest of each member, including this one."""
+    members: frozenset[str]
+    """The old and the new members, except evicted ones."""
+    parties: tuple[str, ...] = ()
+    """`members` without `suspended_members`. Each must consent and vote."""
+    party_set: frozenset[str] = frozenset()
+    suspended_members: tuple[str, ...] = ()
+    """Those that the switch omits."""
+    may_omit_members: bool = False
+    """The change keeps the terms and the views, and needs no new consent."""
+    withdraws_data: bool = False
+    """The proposed views may lack values of those in effect, which no joiner may get meanwhile."""
+    is_unlisted: bool = False
+    """This peer would join by standing consent, but the allowlist lacks it."""
     copy: TrackedCopy | None = None
     """Of the proposed views, if this member has any and they must be compared."""
     is_omitted: bool = False
     """This peer has resynchronized and lacks the group. Voting to leave would make its lost rows final."""
     offer_ticks: dict[str, int] = field(default_factory=dict)
     send_tick: int = 0
+    request_tick: int = 0
+    """When a joiner next asks for the definition in effect."""
     switch_tick: int = 0
     """When the leader may try the next switch."""
     switch_count: int = 0
@@ -33,10 +51,17 @@ class Proposal:
     differences: list[str] | None = None
     """The driver sets this after a refusal."""
 
-    party_set: frozenset[str] = field(init=False)
+    @property
+    def key(self) -> str:
+        return format_key(self.target.group, self.offer.subject, self.peer)
 
-    def __post_init__(self) -> None:
-        self.party_set = frozenset(self.parties)
+    def set_suspended_members(self, members: tuple[str, ...]) -> None:
+        self.suspended_members, self.party_set = members, self.members.difference(members)
+        self.parties = tuple(sorted(self.party_set))
+
+    def accepts_parties(self, parties: frozenset[str]) -> bool:
+        """Another party may not have evicted a member yet, but all must agree on who is suspended."""
+        return self.party_set <= parties and parties.isdisjoint(self.suspended_members)
 
     @property
     def offer(self) -> GroupOffer:

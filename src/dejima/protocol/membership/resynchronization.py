@@ -12,6 +12,7 @@ from functools import cached_property, partial
 
 from msgspec.structs import replace
 
+from dejima.config.model import Group
 from dejima.engine.interface import Commit, Operations
 from dejima.engine.keys.key_changes import KeyHistory
 from dejima.protocol.consensus.consensus import Consensus
@@ -25,6 +26,7 @@ from dejima.protocol.membership.groups import Groups, compute_fingerprint
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.key_updates import KeyUpdates
+from dejima.protocol.membership.member_lists import has_same_terms
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.state import SuspensionState
 from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
@@ -266,8 +268,8 @@ class Resynchronizer:
             self._end_pass(name, receiver)
             if receiver.chunk is not None and receiver.chunk.state is CopyState.DECLINED:
                 self._declining_members.add(receiver.source)
-            elif receiver.chunk is not None and receiver.chunk.state is CopyState.MISMATCHED:
-                self._handle_mismatch(name, receiver.source, receiver.chunk.members)
+            elif receiver.chunk is not None and receiver.chunk.definition is not None:
+                self._handle_mismatch(name, receiver.source, receiver.chunk.definition)
         else:
             receiver.advance_copy()
 
@@ -320,12 +322,18 @@ class Resynchronizer:
             return True
         return self._rank_source(name, candidate) < self._rank_source(name, current)
 
-    def _handle_mismatch(self, name: str, source: str, members: tuple[str, ...]) -> None:
-        """Adopt `members` if the files lack only evicted ones. Their eviction needs this peer's vote."""
+    def _handle_mismatch(self, name: str, source: str, definition: Group) -> None:
+        """Adopt `definition` if the files consent to its members, or lack only evicted ones.
+
+        Their eviction needs this peer's vote.
+        """
         record = self._groups.records[name]
-        known = set(record.definition.members)
-        if known < set(members) and known.issuperset(self._roster.listed_peers & members):
-            self._groups.set_record(replace(record, definition=replace(record.definition, members=members)))
+        known, members = set(record.definition.members), definition.members
+        lacks_only_evicted = known < set(members) and known.issuperset(self._roster.listed_peers & members)
+        if has_same_terms(record.definition, definition) and (
+            definition.has_standing_consent or lacks_only_evicted
+        ):
+            self._groups.set_record(replace(record, definition=definition))
         else:
             cause = f"{source} has another definition of group {name} in effect"
             self._fencing.fence_peer(f"resynchronization failed: {cause}; install that and repeat it")

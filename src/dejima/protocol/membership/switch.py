@@ -45,10 +45,11 @@ class _Switch:
     attempt: CoordinatorState | None = None
     """At the coordinator."""
     nonces: dict[str, int] | None = None
+    parties: frozenset[str] = frozenset()
 
-    @property
-    def copy_label(self) -> str:
-        return format_label(self.target.group, self.target.definition.members)
+    def list_compared_members(self) -> set[str]:
+        suspended_members = self.proposal.suspended_members if self.proposal else ()
+        return set(self.target.definition.members).difference(suspended_members)
 
 
 @dataclass(eq=False)
@@ -121,6 +122,7 @@ class Switches(BatchPolicy):
     _coordinator: Coordinator
     _receivers: Receivers
     find_obstacle: Callable[[Proposal], str]
+    _prepare_join: Callable[[Proposal], None]
 
     def __post_init__(self) -> None:
         self.running: dict[AttemptId, _Switch] = {}
@@ -152,7 +154,7 @@ class Switches(BatchPolicy):
             proposal is not None
             and proposal.offer.is_ready
             and proposal.offer.fingerprint == request.fingerprint
-            and set(proposal.parties) <= set(request.parties)
+            and proposal.accepts_parties(frozenset(request.parties))
             and self._participant.refusal is None
             and not self.is_switching(request.group)
         ):
@@ -164,6 +166,7 @@ class Switches(BatchPolicy):
         self, participation: ParticipantState, proposal: Proposal, parties: tuple[str, ...]
     ) -> _Switch:
         switch = self.running[participation.attempt_id] = _Switch(participation, proposal.target, proposal)
+        switch.parties = frozenset(parties)
         self._switch_attempts.announce_parties(participation, f"{proposal.target.group}.parties", parties)
         return switch
 
@@ -175,7 +178,7 @@ class Switches(BatchPolicy):
                 self._groups.expected.pop(switch.target.group, None)
             elif proposal is not None and not participation.is_decided:
                 if participation.phase is Phase.EVALUATING:
-                    self._update_verdict(switch, proposal, proposals.get(switch.target.group) is proposal)
+                    self._update_verdict(switch, proposal, proposals.get(proposal.key) is proposal)
                 if switch.attempt is not None and attempt_id[1] in self._coordinator.collecting:
                     self._collect_votes(switch, switch.attempt, proposal)
 
@@ -183,7 +186,8 @@ class Switches(BatchPolicy):
         participation, copy = switch.participation, proposal.copy
         receiver = self._receivers.by_group.get(switch.target.group)
         has_lost_copy = (copy and copy.digests is None) or (receiver and receiver.has_ended())
-        if not is_still_proposed or has_lost_copy or self.find_obstacle(proposal):
+        is_current = is_still_proposed and proposal.accepts_parties(switch.parties)
+        if not is_current or has_lost_copy or self.find_obstacle(proposal):
             self._attempts.fail_attempt(participation, Failure())
         elif (
             self._switch_attempts.is_enlisted(participation)
@@ -191,25 +195,26 @@ class Switches(BatchPolicy):
             and (receiver is None or receiver.advance_copy(participation.attempt_id))
         ):
             if copy is not None:
-                target, checksum = switch.target, copy.compute_checksum() or 0
-                self._switch_attempts.add_checksum(
-                    participation, target.group, target.definition.members, checksum
-                )
+                members, checksum = switch.list_compared_members(), copy.compute_checksum() or 0
+                self._switch_attempts.add_checksum(participation, switch.target.group, members, checksum)
             execution = Execution({}, [], configuration=msgpack.encode([switch.target]))
             if proposal.offer.stage in (Stage.JOINING, Stage.COPYING):
+                self._prepare_join(proposal)
                 baseline_id = format_baseline_id(switch.target.group)
                 execution.stored_results = (create_entry(participation.header.timestamp, baseline_id, []),)
             self._attempts.record_execution(participation, execution)
             self._groups.expected[switch.target.group] = switch.target
 
     def _collect_votes(self, switch: _Switch, attempt: CoordinatorState, proposal: Proposal) -> None:
-        if len({vote.checksums.get(switch.copy_label) for vote in attempt.votes.values()} - {None}) > 1:
+        copy_label = format_label(switch.target.group, switch.list_compared_members())
+        if len({vote.checksums.get(copy_label) for vote in attempt.votes.values()} - {None}) > 1:
             proposal.refused_nonces = switch.nonces or {}
             self._coordinator.abort_attempt(attempt, Interrupted())
         else:
             header, offer = attempt.participation.header, proposal.offer
-            request = SwitchRequest(header, offer.group, offer.fingerprint, proposal.parties)
-            self._switch_attempts.request_votes(attempt, proposal.parties, lambda _: request)
+            parties = tuple(sorted(switch.parties))
+            request = SwitchRequest(header, offer.group, offer.fingerprint, parties, offer.subject)
+            self._switch_attempts.request_votes(attempt, parties, lambda _: request)
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
         self._outbox.counters["switches"] += 1

@@ -20,7 +20,7 @@ from dejima.protocol.messages import Stage
 @dataclass(eq=False)
 class Withdrawals:
     _groups: Groups
-    _proposals: dict[str, Proposal]
+    _list_proposals: Callable[[str], list[Proposal]]
     _get_uninstalled_files: Callable[[], plan.Files | None]
 
     def find_refusal(self, step: Step, result: StepResult) -> Refusal | None:
@@ -31,13 +31,13 @@ class Withdrawals:
                 peer = files.config.name
                 message = f"the files of {peer} change group {name}, and their migration has not run yet"
                 return Refusal(Status.UNAVAILABLE, "share_withdrawn", message, peer)
-            proposal = self._proposals.get(name)
-            if proposal is not None and self._is_withdrawn(name, proposal, step, result):
-                message = (
-                    f"the files of {proposal.peer} no longer share this change with group {name}, "
-                    "and their reconfiguration is not in effect"
-                )
-                return Refusal(Status.UNAVAILABLE, "share_withdrawn", message, proposal.peer)
+            for proposal in self._list_proposals(name):
+                if proposal.offer.is_requested and self._is_withdrawn(name, proposal, step, result):
+                    message = (
+                        f"the files of {proposal.peer} no longer share this change with group {name}, "
+                        "and their reconfiguration is not in effect"
+                    )
+                    return Refusal(Status.UNAVAILABLE, "share_withdrawn", message, proposal.peer)
         return None
 
     def _may_withdraw(self, name: str, files: plan.Files) -> bool:
@@ -46,7 +46,10 @@ class Withdrawals:
         if record is None or record.stage is not Stage.STARTED:
             return False
         target = files.create_target(name, record)
-        keeps_members = set(record.definition.members) <= set(target.definition.members)
+        members = set(target.definition.members)
+        if target.definition.has_standing_consent:
+            members &= files.alliance.peers.keys() & files.alliance.get_allowlist(name).members
+        keeps_members = members.issuperset(record.definition.members)
         return not (keeps_members and plan.has_same_views(record, target))
 
     def _is_withdrawn(self, name: str, proposal: Proposal, step: Step, result: StepResult) -> bool:

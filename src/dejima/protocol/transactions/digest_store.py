@@ -1,7 +1,7 @@
 """Keeps the key digests of neighbors' writes, in numbered blocks that expire as stored results do."""
 
 import math
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 from functools import partial
 from hashlib import blake2b
@@ -14,9 +14,9 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.key_digests import DIGEST_BYTES
-from dejima.protocol.membership.groups import MEMBER_STAGES, Groups
+from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import GroupOffer, Stage
+from dejima.protocol.messages import Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import KeyDigestGaps, KeyDigestsSaved
 from dejima.protocol.recovery_messages import KeyDigestReply, KeyDigestRequest
@@ -63,13 +63,13 @@ class KeyDigestStore:
         self._record_joins()
         return max(self._gaps.join_times.get(group, 0.0), self._gaps.loss_time)
 
-    def record_offer(self, sender: str, offer: GroupOffer) -> None:
-        """Log that `sender` is in a started group without this peer. No join precedes the offers of all."""
-        record, members = self._groups.records.get(offer.group), self._gaps.earlier_members
+    def record_earlier_members(self, group: str, members: Iterable[str]) -> None:
+        """Log that `members` are in `group` without this peer, which learns of them all before it joins."""
+        record, known = self._groups.records.get(group), self._gaps.earlier_members
         is_joining = record is not None and record.stage in (Stage.INITIAL, Stage.JOINING, Stage.COPYING)
-        is_earlier = offer.nonce != 0 and offer.stage in MEMBER_STAGES and not offer.is_receiver_member
-        if is_joining and is_earlier and sender not in (known := members.get(offer.group, ())):
-            self._set_gaps(replace(self._gaps, earlier_members=members | {offer.group: (*known, sender)}))
+        if is_joining:
+            earlier_members = tuple(dict.fromkeys([*known.get(group, ()), *members]))
+            self._set_gaps(replace(self._gaps, earlier_members=known | {group: earlier_members}))
 
     def _set_gaps(self, gaps: KeyDigestGaps) -> None:
         if gaps != self._gaps:

@@ -40,7 +40,7 @@ class Verifier:
         driver.poll_listeners.append(self._handle_poll)
 
     async def verify_groups(
-        self, groups: dict[str, Group], *, is_proposed: bool = False, is_background: bool = False
+        self, groups: dict[str, Group], *, proposal: Proposal | None = None, is_background: bool = False
     ) -> list[TableReport]:
         """Groups share snapshots, so that one scan of a base table can serve all its views.
 
@@ -54,8 +54,10 @@ class Verifier:
                     {name: groups[name] for name in names},
                     self._barrier,
                     self._driver.schedule_poll,
-                    frozenset() if is_proposed else self._suspension.list_suspended_members(),
-                    is_proposed=is_proposed,
+                    frozenset(proposal.suspended_members)
+                    if proposal
+                    else self._suspension.list_suspended_members(),
+                    is_proposed=proposal is not None,
                     is_background=is_background,
                 )
                 self._verifications[verification.session] = verification
@@ -86,7 +88,7 @@ class Verifier:
         target = proposal.target
         has_copies = proposal.copy is not None
         reports = (
-            await self.verify_groups({target.group: target.definition}, is_proposed=True)
+            await self.verify_groups({target.group: target.definition}, proposal=proposal)
             if has_copies
             else []
         )

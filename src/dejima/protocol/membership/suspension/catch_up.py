@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from random import Random
 
+from dejima.config.model import Group
 from dejima.engine.absent_members import ABSENT_MEMBER_LOCK
 from dejima.engine.copies.scans import TableKey
 from dejima.engine.interface import Step, Trial, TrialRequest
@@ -20,7 +21,7 @@ from dejima.protocol.membership.copy_receiver import CopyReceiver, RowWriter
 from dejima.protocol.membership.groups import Groups, compute_fingerprint
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import TrackedCopy, Tracker
-from dejima.protocol.messages import CatchUpRequest, CopyChunk
+from dejima.protocol.messages import CatchUpRequest, CopyChunk, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
 
@@ -88,6 +89,7 @@ class CatchUp:
     _tracker: Tracker
     _attempts: AttemptTable
     _create_buffer: Callable[[], RowBuffer]
+    _adopt_members: Callable[[str, Group], None]
 
     def __post_init__(self) -> None:
         self.on_accepted: Callable[[], None] = lambda: None
@@ -125,7 +127,8 @@ class CatchUp:
         name, current = self._roster.name, _Pass({}, {}, self._clock.now)
         for group in self._groups.states:
             definition = self._groups.records[group].definition
-            if tables := definition.select_suspendable_tables(name):
+            is_joining = self._groups.records[group].stage in (Stage.JOINING, Stage.COPYING)
+            if not is_joining and (tables := definition.select_suspendable_tables(name)):
                 source = min(definition.list_required_members(), key=self._rank_source)
                 request = CatchUpRequest(
                     group, compute_fingerprint(definition), False, self._random.getrandbits(63), 0, {}, []
@@ -165,7 +168,10 @@ class CatchUp:
                 self._detector.probe_node(receiver.source)
             if receiver.has_ended() or self._detector.is_unreachable(receiver.source):
                 self._failure_counts[receiver.source] = self._failure_counts.get(receiver.source, 0) + 1
-                return self.stop_pass(_RETRY_SECONDS)
+                self.stop_pass(_RETRY_SECONDS)
+                if receiver.chunk is not None and receiver.chunk.definition is not None:
+                    self._adopt_members(receiver.chunk.group, receiver.chunk.definition)
+                return
         if any(buffer.is_stopped for buffer in current.buffers.values()):
             self.stop_pass(_RETRY_SECONDS)
         elif not current.is_checking and all(receiver.is_caught_up for receiver in receivers):

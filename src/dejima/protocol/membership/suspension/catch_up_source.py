@@ -3,11 +3,11 @@
 from dejima.engine.copies.range_digests import KeyRanges
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.membership.copy_source import CopySession, CopySource
-from dejima.protocol.membership.groups import compute_fingerprint
+from dejima.protocol.membership.groups import MEMBER_STAGES, compute_fingerprint
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, KeyQueue
 from dejima.protocol.membership.suspension.state import SuspensionState
 from dejima.protocol.membership.tracking import FollowedCopy
-from dejima.protocol.messages import CopyChunk, CopyRequest
+from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
 
 
 class CatchUpSource(CopySource):
@@ -16,7 +16,11 @@ class CatchUpSource(CopySource):
     state: SuspensionState
 
     def _create_queue(self, sender: str, session: CopySession) -> KeyQueue | None:
-        group = session.request.group
+        group, record = session.request.group, self._groups.records.get(session.request.group)
+        is_member = record is not None and record.stage in MEMBER_STAGES
+        if record and is_member and session.request.fingerprint != compute_fingerprint(record.definition):
+            self._end_session(sender, session.request, CopyState.MISMATCHED)
+            return None
         if not self._may_send_rows(sender, session.request):
             return None
         tables = self._groups.records[group].definition.select_suspendable_tables(sender)
@@ -36,7 +40,6 @@ class CatchUpSource(CopySource):
             and (state.is_started or request.group in self._groups.repaired)
             and state.stores_missed_keys
             and sender in state.suspended_members
-            and request.fingerprint == compute_fingerprint(self._groups.records[request.group].definition)
         )
 
     def _is_drained(

@@ -20,7 +20,13 @@ from dejima.protocol.membership.switch import SwitchAttempts
 from dejima.protocol.messages import SuspensionRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import NeighborsRegistered
-from dejima.protocol.suspension_messages import MemberCondition, MemberPoll, MemberReport
+from dejima.protocol.suspension_messages import (
+    MemberCondition,
+    MemberPoll,
+    MemberReport,
+    NeighborReply,
+    NeighborRequest,
+)
 
 _POLLS_PER_TIMEOUT = 8
 """Of a member without a recent outage. Any other is polled at each heartbeat."""
@@ -185,6 +191,17 @@ class Controller(BatchPolicy):
             neighbors = tuple(sorted({*report.neighbors, *kept_neighbors}))
             self._epochs.log_record(NeighborsRegistered(name, report.version, neighbors))
             self._outbox.call_when_durable(self._confirm_registration, name, report.version)
+
+    def handle_neighbor_request(self, sender: str, request: NeighborRequest) -> None:
+        state = self._epochs.state
+        if self._epochs.controller != self._roster.name or self.is_switching():
+            return
+        for name in filter(state.is_suspended, request.members):
+            if (previous := state.registrations.get(name)) and sender not in previous.neighbors:
+                neighbors = tuple(sorted([*previous.neighbors, sender]))
+                self._epochs.log_record(NeighborsRegistered(name, previous.version, neighbors))
+        reply = NeighborReply({name: state.epochs.get(name, 0) for name in request.members})
+        self._outbox.call_when_durable(self._outbox.send, sender, reply)
 
     def _confirm_registration(self, name: str, version: int) -> None:
         if member := self._members.get(name):

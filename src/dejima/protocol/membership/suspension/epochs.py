@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from dejima.protocol.attempts.participant_state import Failure
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.consensus.fencing import Fencing
-from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.groups import MEMBER_STAGES, Groups
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.state import SuspensionState, is_suspension
 from dejima.protocol.outbox import Outbox
@@ -47,7 +47,8 @@ class Epochs:
         if name in adopted and not (is_resynchronizing or is_suspension(adopted[name])):
             del adopted[name]
         if adopted and not (is_resynchronizing or name in adopted or self.state.is_suspended(name)):
-            adopted = {member: adopted[member] for member in adopted.keys() - self._groups.list_neighbors()}
+            neighbors = self._groups.list_neighbors(MEMBER_STAGES)
+            adopted = {member: adopted[member] for member in adopted.keys() - neighbors}
         if adopted:
             self._outbox.log(record := EpochsChanged(dict(sorted(adopted.items()))))
             self.apply_record(record)

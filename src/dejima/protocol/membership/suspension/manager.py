@@ -5,6 +5,7 @@ from functools import partial
 from random import Random
 from typing import Any
 
+from dejima.config.model import Group
 from dejima.protocol import messages, suspension_messages
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.table import AttemptTable
@@ -14,6 +15,7 @@ from dejima.protocol.interface import PeerStatus
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
+from dejima.protocol.membership.proposal import Proposal
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.catch_up import CatchUp, RowBuffer
 from dejima.protocol.membership.suspension.catch_up_source import CatchUpSource
@@ -21,6 +23,7 @@ from dejima.protocol.membership.suspension.controller import Controller
 from dejima.protocol.membership.suspension.epoch_recovery import EpochRecovery
 from dejima.protocol.membership.suspension.epochs import Epochs
 from dejima.protocol.membership.suspension.member import SuspendableMember
+from dejima.protocol.membership.suspension.omissions import Omissions
 from dejima.protocol.membership.suspension.state import SuspensionState
 from dejima.protocol.membership.suspension.switch import SuspensionSwitches
 from dejima.protocol.membership.switch import SwitchAttempts
@@ -56,6 +59,7 @@ class Suspensions:
         switch_attempts: SwitchAttempts,
         state: SuspensionState,
         activate: Callable[[], None],
+        adopt_members: Callable[[str, Group], None],
     ) -> None:
         """`activate` makes the caller run `advance_switches` in each poll, until that returns False."""
         self._roster = roster
@@ -69,7 +73,18 @@ class Suspensions:
         self.epochs = epochs = Epochs(roster, outbox, fencing, groups, attempts, state)
         create_buffer = partial(RowBuffer, roster, jobs, history, locks, apply_queue, tracker)
         self._catch_up = catch_up = CatchUp(
-            roster, clock, outbox, random, jobs, runner, detector, groups, tracker, attempts, create_buffer
+            roster,
+            clock,
+            outbox,
+            random,
+            jobs,
+            runner,
+            detector,
+            groups,
+            tracker,
+            attempts,
+            create_buffer,
+            adopt_members,
         )
         self._source = CatchUpSource(
             clock, outbox, jobs, tracker.scans, groups, order, attempts, lambda *_: None, lambda _: 0.0
@@ -95,6 +110,7 @@ class Suspensions:
         self.recovery = EpochRecovery(
             roster, clock, outbox, detector, fencing, groups, epochs, self._controller
         )
+        self.omissions = Omissions(roster, outbox, groups, epochs)
         self.handle_chunk = catch_up.handle_chunk
         epochs.listeners.append(self._handle_epochs)
         groups.listeners.append(self._handle_reconfiguration)
@@ -105,9 +121,15 @@ class Suspensions:
             suspension_messages.MemberReport: self._handle_report,
             suspension_messages.EpochRequest: self.recovery.handle_request,
             suspension_messages.EpochReply: self.recovery.handle_reply,
+            suspension_messages.NeighborRequest: self._controller.handle_neighbor_request,
+            suspension_messages.NeighborReply: self.omissions.handle_reply,
             messages.SuspensionRequest: self._handle_switch_request,
             messages.CatchUpRequest: self._handle_catch_up_request,
         }
+
+    def find_obstacle(self, proposal: Proposal) -> str:
+        """Return why the change of `proposal` must wait for a resumption or for the controller, or ""."""
+        return self.omissions.find_obstacle(proposal) or self.member.find_obstacle(proposal)
 
     def handle_heartbeat(self) -> None:
         self._controller.handle_heartbeat()
@@ -143,7 +165,7 @@ class Suspensions:
             self._activate()
 
     def _handle_catch_up_request(self, sender: str, request: messages.CatchUpRequest) -> None:
-        self._groups.get_common_group(request.group, sender)
+        self._groups.check_copy_partner(request.group, sender)
         if self._fencing.is_current:
             self._source.handle_request(sender, request)
             self._activate()

@@ -103,10 +103,8 @@ class SuspendableMember:
         return self._registered_version == self._version
 
     def find_obstacle(self, proposal: Proposal) -> str:
-        """Return why the change of `proposal` must wait for a resumption or for the controller, or ""."""
+        """Return why the change of `proposal` must wait for this member's registration, or ""."""
         name, definition = self._roster.name, proposal.target.definition
-        if suspended_members := sorted(self._groups.suspended_members.intersection(definition.members)):
-            return f"waiting for the resumption of {', '.join(suspended_members)}"
         if name not in definition.members or not (self._epochs.controller or definition.suspendable):
             return ""
         needs_registration = definition.select_suspendable_tables(name) or (
