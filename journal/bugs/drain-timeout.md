@@ -10,6 +10,8 @@ some had waited 74 s for a connection. 340 operations per second were still endi
 **Fix.** The 60 s count from the last progress. A write is still a violation if its peer takes over 60 s after the load and after the write left the
 pool. An audited load keeps the fixed limit. An 8 s run of the same load then drained for 84 s and verified.
 
+An audited load later failed in the same way, with 64 writes that finished open rides and were 0.3 s old. Its fixed limit now covers only its arrivals.
+
 **Alternative.** Dropping requests that wait longer than the timeout for a connection would shed load for the peer, and change the workload.
 
 **What remains.** The backlog exists because slow bookings hold all connections for seconds, which is the peer's defect.

@@ -149,12 +149,17 @@ def test_arrivals_without_a_free_vehicle_keep_their_stream_and_their_scheduled_t
     assert history.summaries[0].blocked_arrival_count > 3000
 
 
-def drain_backlog(directory, monkeypatch, is_in_pool, lost_count=0):
-    """Answer about 10 interactive writes 20 virtual seconds apart, except the last `lost_count`."""
-    clock, replies = SimpleNamespace(now=0.0), []
+def install_virtual_clock(monkeypatch):
+    clock = SimpleNamespace(now=0.0)
     virtual_time = SimpleNamespace(monotonic=lambda: clock.now, time=lambda: 1.0, process_time=lambda: 0.0)
     monkeypatch.setattr("dejima.verification.bench.generator.time", virtual_time)
-    load, shard = Load(rate=10, duration_seconds=1, warmup_seconds=0), Shard(0, 1)
+    return clock
+
+
+def drain_backlog(directory, monkeypatch, is_in_pool, lost_count=0, is_audited=False):
+    """Answer about 10 interactive writes 20 virtual seconds apart, except the last `lost_count`."""
+    clock, replies = install_virtual_clock(monkeypatch), []
+    load, shard = Load(rate=10, duration_seconds=1, warmup_seconds=0, is_audited=is_audited), Shard(0, 1)
     workload = create_workload(ChainParameters(row_count=10), shard, seed=1)
     operation = replace(workload.create_operation(0, 0.0), uses_sql_port=True)
     monkeypatch.setattr(workload, "create_operation", lambda *_: operation)
@@ -168,7 +173,7 @@ def drain_backlog(directory, monkeypatch, is_in_pool, lost_count=0):
     monkeypatch.setattr(workload, "create_cleanup_operation", create_cleanup_operation)
     pools = {operation.route[0]: SimpleNamespace(start_operation=lambda *call: replies.append(call[-1]))}
     uvloop.run(record_shard(directory, workload, {}, load, shard, 0.0, session_pools=pools))
-    assert clock.now > 2 * DRAIN_TIMEOUT_SECONDS
+    assert is_audited or clock.now > 2 * DRAIN_TIMEOUT_SECONDS
     return [message for sample in read_history(directory).read_samples() for message in check_outcome(sample)]
 
 
@@ -185,6 +190,35 @@ def test_write_that_waits_at_its_peer_beyond_the_drain_timeout_is_a_violation(tm
     violations = drain_backlog(tmp_path, monkeypatch, is_in_pool=False)
     assert violations
     assert all("after the drain timeout" in violation for violation in violations)
+
+
+def test_backlog_of_an_audited_load_may_not_outlast_the_drain_timeout(tmp_path, monkeypatch):
+    violations = drain_backlog(tmp_path, monkeypatch, is_in_pool=True, is_audited=True)
+    assert violations
+    assert all("never got a final outcome" in violation for violation in violations)
+
+
+def test_cleanup_of_an_audited_load_continues_while_its_writes_commit(tmp_path, monkeypatch):
+    """The peer answers one write at a time, in 0.4 virtual seconds."""
+    clock, shard = install_virtual_clock(monkeypatch), Shard(0, 1)
+    load = Load(rate=1e-6, duration_seconds=1, warmup_seconds=0, is_audited=True)
+    workload = create_workload(ChainParameters(row_count=10), shard, seed=1)
+    operations = (workload.create_operation(0, 0.0) for _ in range(300))
+    monkeypatch.setattr(workload, "create_cleanup_operation", lambda: next(operations, None))
+
+    def answer_request(reply):
+        clock.now += 0.4
+        reply(COMMITTED)
+
+    def post_request(path, headers, body, reply):
+        asyncio.get_running_loop().call_soon(answer_request, reply)
+
+    endpoints = dict.fromkeys(workload.origins, SimpleNamespace(post_request=post_request))
+    uvloop.run(record_shard(tmp_path, workload, endpoints, load, shard, 0.0))
+
+    samples = list(read_history(tmp_path).read_samples())
+    assert Counter(sample.status for sample in samples) == {Status.COMMITTED: 300}
+    assert not any(sample.is_overdue for sample in samples)
 
 
 def test_closed_session_pool_starts_no_task():

@@ -199,11 +199,15 @@ class LoadGenerator:
         """Wait for the open requests, and run the workload's cleanup, which is not measured.
 
         After an overload, requests can wait for minutes in this process's own pools, so progress restarts the
-        timeout. An audited load keeps a fixed one, which limits the recovery from its faults.
+        timeout. The arrivals of an audited load keep a fixed one, which limits the recovery from its faults.
         """
+        end_time = self._load.duration_seconds
         while True:
-            progress_time = -math.inf if self._load.is_audited else self._progress_time
-            if self._get_time() >= max(self._load.duration_seconds, progress_time) + DRAIN_TIMEOUT_SECONDS:
+            has_fixed_timeout = self._load.is_audited and any(
+                request.sample.scheduled_time < end_time for request in self._open_requests.values()
+            )
+            progress_time = end_time if has_fixed_timeout else max(end_time, self._progress_time)
+            if self._get_time() >= progress_time + DRAIN_TIMEOUT_SECONDS:
                 return
             await asyncio.sleep(RETRY_DELAY_SECONDS)
             while len(self._open_requests) < CLEANUP_CONCURRENCY and (
