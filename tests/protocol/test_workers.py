@@ -10,13 +10,14 @@ from dejima.engine.jobs import RunTrials
 from dejima.model.transactions import Status
 from dejima.protocol.messages import Decision, Vote, VoteType
 from dejima.protocol.workers import channel_messages as channel
+from dejima.protocol.workers import sequencer, slot_table
 from dejima.verification.simulation import overload, reconfiguration, run
 from dejima.verification.simulation.actions import AnnotateItem, CopyItem, UpdateItem
 from dejima.verification.simulation.standbys import run as standby_run
 from tests.protocol import test_range_batches as range_batches
 from tests.protocol.batch_runs import run_batch_seed
 from tests.protocol.claim_runs import run_claim_seed
-from tests.protocol.scenarios import LayoutScenario
+from tests.protocol.scenarios import LayoutScenario, SqlAction
 
 
 def create_scenario(topology="ab bc", worker_count=2):
@@ -116,6 +117,34 @@ def test_claims_commit_once_if_the_worker_of_their_range_is_lost(entry_type, los
     statuses = Counter(map(scenario.wait_for_status, bookings))
     assert statuses == {Status.COMMITTED: 21, Status.REJECTED: 3}
     range_batches.check_assignments(scenario, bookings)
+
+
+@pytest.mark.parametrize("cancelled_ride", range(3))
+def test_cancellation_during_the_trial_of_a_batch_moves_to_its_worker(cancelled_ride):
+    scenario = range_batches.create_scenario()
+    scenario.add_workers(3)
+    list(map(scenario.wait_for_status, range_batches.book_rides(scenario, range(10))))
+    bookings = range_batches.book_rides(scenario, range(10, 50))
+    deliveries = scenario.hold_results("d", RunTrials, 1)
+    scenario.wait_until(lambda: deliveries)
+    scenario.run_for(0.04)  # The earlier batches are applied, so none holds a lock.
+    lock_wait_count = scenario.get_counter("lock_waits")
+    action = SqlAction(f"DELETE FROM ride WHERE id = {cancelled_ride}")
+    cancellation = scenario.submit_transaction(range_batches.APPS[cancelled_ride], action)
+    scenario.run_for(0.005)
+    deliveries[0]()
+
+    assert scenario.wait_for_status(cancellation) is Status.COMMITTED
+    assert cancellation.replies[-1].outcome.transaction_id.startswith("d")
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+    assert scenario.get_counter("lock_waits") == lock_wait_count
+    scenario.heal_and_check()
+
+
+def test_claims_equal_serial_execution_while_slots_move(monkeypatch):
+    monkeypatch.setattr(slot_table, "MIN_BUSY_LOAD", 1)
+    monkeypatch.setattr(sequencer, "BALANCE_INTERVAL_SECONDS", 0.005)
+    assert sum(run_claim_seed(seed, has_workers=True)["slot_rebalances"] for seed in range(3))
 
 
 def test_vote_of_a_worker_survives_a_power_loss_right_after_it_is_sent():

@@ -81,11 +81,7 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
         if not self.database_url.startswith("postgres"):
             return 0
         configured_count = self.peer.trial_workers
-        return (
-            min((self.core_count + 1) // 4, MAX_TRIAL_WORKERS)
-            if configured_count is None
-            else configured_count
-        )
+        return min((self.core_count + 1) // 4, 3) if configured_count is None else configured_count
 
     @property
     def max_trial_workers(self) -> int:

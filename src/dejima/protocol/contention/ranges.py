@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from dejima.engine.interface import Step
 from dejima.engine.jobs import LockEstimator
 from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
-from dejima.model.spans import HAS_SPANS, SPAN, have_conflict
+from dejima.model.spans import HAS_SPANS, SPAN, SpanIndex
 from dejima.model.transactions import Refusal, Status
 from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
 from dejima.protocol.attempts.pipeline import MAX_PREDECESSOR_COUNT
@@ -54,7 +54,7 @@ class ClaimedRange:
     """Of the claims' running trials. That of an aborted attempt still locks its rows in the database."""
 
 
-def _find_claim_span(locks: LockSet) -> LockKey | None:
+def find_claim_span(locks: LockSet) -> LockKey | None:
     """Return the span of an ordered claim with `locks` that has taken rows."""
     for key in locks if HAS_SPANS in locks else ():
         if key[0] == SPAN and key != HAS_SPANS and locks.get(_get_range_key(key), 0) & WRITE:
@@ -62,12 +62,16 @@ def _find_claim_span(locks: LockSet) -> LockKey | None:
     return None
 
 
+def changes_span(locks: LockSet, span: LockKey) -> bool:
+    return SpanIndex({span: READ}).has_conflict(locks.items())
+
+
 def _get_range_key(span: LockKey) -> LockKey:
     return span[1], *span[5:]
 
 
 def _is_claim(claimed: ClaimedRange, locks: LockSet) -> bool:
-    span = _find_claim_span(locks)
+    span = find_claim_span(locks)
     return locks[claimed.key] == EXCLUSIVE or (span is not None and _get_range_key(span) == claimed.key)
 
 
@@ -142,7 +146,7 @@ class ClaimedRanges:
             return False
         for claimed in self.queued:
             span = claimed.head_span
-            if span and claimed.key in locks and have_conflict(locks, {span: READ, HAS_SPANS: 0}):
+            if span and claimed.key in locks and changes_span(locks, span):
                 return self._transfer_write(claimed, participation, _is_claim(claimed, locks))
         return False
 
@@ -170,7 +174,7 @@ class ClaimedRanges:
 
     def record_trial(self, participation: ParticipantState) -> None:
         """`participation` has a valid trial, and holds its locks."""
-        span = _find_claim_span(participation.held_locks)
+        span = find_claim_span(participation.held_locks)
         spanned_key = span and _get_range_key(span)
         if (key := participation.range_key or spanned_key) is None:
             return

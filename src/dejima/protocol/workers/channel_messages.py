@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from dejima.config.model import Alliance
 from dejima.engine.interface import SkippedRows
-from dejima.model.changes import LockSet
+from dejima.model.changes import LockKey, LockSet
 from dejima.protocol.attempts.revision_drafts import RevisionDraft
 from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.membership.absence_avoidance import AbsenceReport
@@ -59,8 +59,8 @@ class Lock(_Message, tag=3):
     """The predecessors whose apply does not make the trial stale."""
     needs_number: bool
     """The worker coordinates the attempt, and publishes it if the trial is valid."""
-    is_claim: bool
-    """The attempt belongs to a range of the worker, so no `Redirect` answers a conflict."""
+    range_key: LockKey | None
+    """Set if the attempt belongs to a range of the worker. No `Redirect` then answers a conflict."""
 
 
 class Pin(_Message, tag=4):

@@ -3,8 +3,9 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
+from dejima.model.changes import LockKey, LockSet
 from dejima.protocol.attempts.logged_table import LoggedAttemptTable
 from dejima.protocol.attempts.participant_state import Failure, Revision
 from dejima.protocol.clock import Clock
@@ -12,6 +13,7 @@ from dejima.protocol.consensus.consensus import Consensus
 from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.consensus.logged_delivery import LoggedDelivery
 from dejima.protocol.consensus.witness_messages import CommitRecord
+from dejima.protocol.contention.ranges import changes_span, find_claim_span
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.membership.roster import Roster
@@ -25,10 +27,25 @@ from dejima.protocol.workers import channel_messages as channel
 from dejima.protocol.workers.channel_messages import Validity
 from dejima.protocol.workers.remote_attempts import RemoteAttempt, WorkerLink
 from dejima.protocol.workers.routing import ASSIGNED_HANDOVER_COUNT, AttemptRouter
-from dejima.protocol.workers.slots import create_attempt_number
+from dejima.protocol.workers.slots import (
+    ADDRESSED_SLOTS,
+    compute_number_slot,
+    compute_range_slot,
+    create_attempt_number,
+)
 
 _MOVED_HANDOVER_COUNT = ASSIGNED_HANDOVER_COUNT + 1
 """An attempt moves at most once to the process of a lock's holder."""
+_HEAD_SECONDS = 0.2
+"""A range without a batch for this long has no queue."""
+
+
+class _RangeHead(NamedTuple):
+    """What the last batch of a contended range has claimed."""
+
+    link: WorkerLink
+    span: LockKey
+    expiry_time: float
 
 
 @dataclass(eq=False)
@@ -48,6 +65,7 @@ class RequestServer:
     _needs_all_trials: Callable[[], bool]
 
     def __post_init__(self) -> None:
+        self._heads: dict[LockKey, _RangeHead] = {}
         self._attempt_handlers: dict[type, Callable[[WorkerLink, RemoteAttempt, Any], None]] = {
             channel.Lock: self._handle_lock,
             channel.Prepare: self._handle_prepare,
@@ -192,14 +210,20 @@ class RequestServer:
         """The rules are those of `TrialRunner.lock_trial`. The worker has resolved its own conflicts."""
         if self._needs_all_trials():
             return self._recall_attempt(attempt)
-        attempt.is_claim = request.is_claim
+        key, attempt.is_claim = request.range_key, request.range_key is not None
+        slot = compute_range_slot(key) if key else compute_number_slot(attempt.header.number)
+        self._router.slot_table.loads[slot] += len(request.locks)
+        if key and attempt.header.coordinator == self._roster.name:
+            self._record_head(link, key, request.locks)
+        elif self._heads and not key and self._move_to_range(link, attempt, request.locks):
+            return
         skipped_locks = filter(None, map(link.applied_locks.get, request.skipped_handles))
         is_stale = self._history.is_stale(
             request.locks, request.snapshot_position, attempt.held_locks, skipped_locks
         )
         verdict = channel.Verdict(attempt.handle, Validity.VALID)
         if not self._locks.acquire(attempt, request.locks, link):
-            if not request.is_claim and self._move_to_blocker(link, attempt):
+            if not key and self._move_to_blocker(link, attempt):
                 return
             verdict.validity = Validity.BLOCKED
             self._runner.start_evaluation(attempt, self._wait_for_locks(link, attempt), is_urgent=True)
@@ -215,13 +239,29 @@ class RequestServer:
 
     def _move_to_blocker(self, link: WorkerLink, attempt: RemoteAttempt) -> bool:
         """Return whether `attempt` has left for the one process in which it can follow all that block it."""
-        if attempt.held_locks or attempt.handover_count >= _MOVED_HANDOVER_COUNT:
-            return False
         targets = {each.link if type(each) is RemoteAttempt else None for each in attempt.blockers} - {link}
-        if len(targets) != 1 or not self._may_move(attempt):
-            return False
-        self._move_attempt(attempt, targets.pop())
-        return True
+        return len(targets) == 1 and self._move_once(attempt, targets.pop())
+
+    def _record_head(self, link: WorkerLink, key: LockKey, locks: LockSet) -> None:
+        now = self._clock.now
+        if key not in self._heads:
+            self._heads = {each: head for each, head in self._heads.items() if head.expiry_time > now}
+        if span := find_claim_span(locks):
+            self._heads[key] = _RangeHead(link, span, now + _HEAD_SECONDS)
+
+    def _move_to_range(self, link: WorkerLink, attempt: RemoteAttempt, locks: LockSet) -> bool:
+        """Like `ClaimedRanges.route_head_write`. A batch holds no lock during its trial."""
+        for key in self._heads.keys() & locks.keys() if attempt.header.may_transfer else ():
+            target, span, expiry_time = self._heads[key]
+            if target is not link and expiry_time > self._clock.now and changes_span(locks, span):
+                return self._move_once(attempt, target)
+        return False
+
+    def _move_once(self, attempt: RemoteAttempt, target: WorkerLink | None) -> bool:
+        is_first = not attempt.held_locks and attempt.handover_count < _MOVED_HANDOVER_COUNT
+        if may_move := is_first and self._may_move(attempt):
+            self._move_attempt(attempt, target)
+        return may_move
 
     def _wait_for_locks(self, link: WorkerLink, attempt: RemoteAttempt) -> Evaluation[None]:
         while attempt.blockers:
@@ -230,7 +270,7 @@ class RequestServer:
 
     def _publish_attempt(self, link: WorkerLink, attempt: RemoteAttempt) -> int:
         """Return a number that leads the votes to the worker. From now on, each `Trim` retains it."""
-        number = create_attempt_number(self._fencing.create_identifier, link.slot_mask)
+        number = create_attempt_number(self._fencing.create_identifier, link.slot_mask & ADDRESSED_SLOTS)
         self._attempts.renumber_attempt(attempt, number)
         return number
 

@@ -22,6 +22,7 @@ from dejima.protocol.recent import RecentMap
 from dejima.protocol.workers import slots
 from dejima.protocol.workers.channel_messages import HANDOVER_SHIFT, Assigned, Forwarded
 from dejima.protocol.workers.remote_attempts import RemoteAttempt, WorkerLink
+from dejima.protocol.workers.slot_table import SlotTable
 
 ASSIGNED_HANDOVER_COUNT = 1
 """Of an attempt that the sequencer assigns first. One that a worker begins by itself has 0."""
@@ -41,8 +42,7 @@ class AttemptRouter:
     _delivery: Delivery
 
     def __post_init__(self) -> None:
-        self.slot_owners: list[WorkerLink] = []
-        """By slot, or empty while no worker takes new attempts."""
+        self.slot_table = SlotTable[WorkerLink]()
         self.confirming_links: dict[int, WorkerLink] = {}
         """By the number of each unconfirmed attempt that a worker has coordinated."""
         self._targets: RecentMap[AttemptId, tuple[WorkerLink | None, int]] = RecentMap(4096)
@@ -65,7 +65,7 @@ class AttemptRouter:
         """Return whether a worker may begin another peer's attempt with `header` now."""
         roster = self._roster
         return (
-            bool(self.slot_owners)
+            bool(self.slot_table.owners)
             and roster.alliance.peers.get(header.coordinator) in self._fencing.enlisted_sets
             and header.protocol_level <= roster.protocol_level
             and not slots.needs_main_process(header, roster.name)
@@ -99,7 +99,7 @@ class AttemptRouter:
             and attempt_id not in self._attempts.finished
         ):
             if not handover_count:
-                link = self.slot_owners[slots.select_evaluation_slot(delta, self._estimator)]
+                link = self.slot_table.owners[slots.select_evaluation_slot(delta, self._estimator)]
                 self.set_target(attempt_id, link, handover_count := ASSIGNED_HANDOVER_COUNT)
             if link is not None and link.is_open:
                 link.unopened_headers[attempt_id] = delta.header

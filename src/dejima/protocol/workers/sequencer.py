@@ -28,7 +28,8 @@ from dejima.protocol.workers import channel_messages as channel
 from dejima.protocol.workers.remote_attempts import NoticeOutbox, WorkerLink
 from dejima.protocol.workers.requests import RequestServer
 from dejima.protocol.workers.routing import AttemptRouter
-from dejima.protocol.workers.slots import SLOT_COUNT, create_attempt_number
+from dejima.protocol.workers.slot_table import BALANCE_INTERVAL_SECONDS
+from dejima.protocol.workers.slots import ADDRESSED_SLOTS, create_attempt_number
 
 
 @dataclass(slots=True)
@@ -72,6 +73,7 @@ class Sequencer:
         self._configuration: tuple[object, ...] | None = None
         """That of the started workers, or None while none may run."""
         self._is_assigning = False
+        self._balance_time = 0.0
         self._health = self._create_health()
         """As it was last sent."""
         self._uninstalled_handlers: tuple[MessageHandlers, MessageHandlers] | None = None
@@ -88,7 +90,7 @@ class Sequencer:
     @property
     def slot_mask(self) -> int:
         """One bit for each slot that has a worker."""
-        return (1 << SLOT_COUNT) - 1 if self._router.slot_owners else 0
+        return ADDRESSED_SLOTS if self._router.slot_table.owners else 0
 
     def attach_worker(self, index: int) -> None:
         """A new `AttemptWorker` can run trials under the rules that are in effect."""
@@ -188,6 +190,11 @@ class Sequencer:
         if is_assigning != self._is_assigning:
             self._is_assigning = is_assigning
             self._assign_slots()
+        if self._clock.now >= self._balance_time:
+            self._balance_time = self._clock.now + BALANCE_INTERVAL_SECONDS
+            if self._router.slot_table.balance_slots():
+                self._outbox.counters["slot_rebalances"] += 1
+                self._announce_slots()
         if (health := self._create_health()) != self._health:
             self._health = health
             self.broadcast_notice(self._add_silence(health))
@@ -222,10 +229,12 @@ class Sequencer:
     def _assign_slots(self) -> None:
         workers = [self.attached[index] for index in sorted(self.attached)]
         owners = [each.link for each in workers if each.link and self._is_assigning and not each.is_draining]
-        self._router.slot_owners = [owners[slot % len(owners)] for slot in range(SLOT_COUNT) if owners]
-        for link in filter(None, (each.link for each in workers)):
-            slot_mask = sum((owner is link) << slot for slot, owner in enumerate(self._router.slot_owners))
-            if slot_mask != link.slot_mask:
+        self._router.slot_table.set_workers(owners)
+        self._announce_slots()
+
+    def _announce_slots(self) -> None:
+        for link in filter(None, (each.link for each in self.attached.values())):
+            if (slot_mask := self._router.slot_table.get_slot_mask(link)) != link.slot_mask:
                 link.slot_mask = slot_mask
                 link.send_notice(channel.Slots(slot_mask))
 

@@ -6,11 +6,15 @@ from zlib import crc32
 
 from dejima.engine.interface import Step
 from dejima.engine.jobs import LockEstimator
+from dejima.model.changes import LockKey
 from dejima.protocol import messages
 from dejima.protocol.messages import Batch, Delta, Header
 
 SLOT_COUNT = 12
-"""Divisible by 1, 2, 3, 4 and 6 workers."""
+"""Of the slots that other nodes address. It is divisible by 1, 2, 3, 4 and 6 workers."""
+ADDRESSED_SLOTS = (1 << SLOT_COUNT) - 1
+RANGE_SLOT_COUNT = 48
+"""The further slots, for the ranges of ordered claims. Only the range's owner can compute them."""
 
 PARTICIPANT_MESSAGES = (messages.Proceed, messages.RoundGrant, messages.Unavailable)
 """The worker of the attempt `(sender, number)` handles these without the sequencer."""
@@ -45,6 +49,10 @@ def compute_number_slot(number: int) -> int:
     return (number * 0x9E3779B1 >> 20 & 0xFFF) % SLOT_COUNT
 
 
+def compute_range_slot(key: LockKey) -> int:
+    return SLOT_COUNT + crc32(repr(key).encode()) % RANGE_SLOT_COUNT
+
+
 def has_own_step(batch: Batch, name: str) -> bool:
     return any([name in path for _, path in batch.tickets.values()])  # noqa: C419
 
@@ -74,4 +82,4 @@ def get_slot(sender: str, receiver: str, message: Any) -> int | None:
 def select_evaluation_slot(delta: Delta, estimator: LockEstimator) -> int:
     """Return the slot that should evaluate the attempt of a first `delta`. A range's claims share one."""
     key = estimator.find_claimed_range(Step(incoming=[(delta.group, each)]) for each in delta.steps.values())
-    return compute_number_slot(delta.header.number) if key is None else crc32(repr(key).encode()) % SLOT_COUNT
+    return compute_number_slot(delta.header.number) if key is None else compute_range_slot(key)

@@ -17,6 +17,7 @@ from dejima.protocol.workers.channel_messages import (
     Start,
     Stop,
 )
+from dejima.protocol.workers.slots import ADDRESSED_SLOTS
 from dejima.protocol.workers.worker_host import WorkerHost
 
 _ROUNDING_MARGIN_SECONDS = 1e-5
@@ -38,7 +39,7 @@ class AttemptWorker:
     @property
     def slot_mask(self) -> int:
         """One bit for each slot whose messages other nodes should send to this process."""
-        return self._host.slot_mask if self._host else 0
+        return self._host.slot_mask & ADDRESSED_SLOTS if self._host else 0
 
     def handle_notices(self, batch: NoticeBatch, now: float) -> None:
         if self._host is not None:

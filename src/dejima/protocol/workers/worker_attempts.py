@@ -92,7 +92,7 @@ class WorkerAttemptTable(AttemptTable):
             run.trial.snapshot_position,
             _list_handles(run.skipped_predecessors),
             needs_number=attempt.origin is not None and has_changes(run.results),
-            is_claim=attempt.range_key is not None,
+            range_key=attempt.range_key,
         )
         self._requests.append(request)
         yield Wait.SEQUENCER
