@@ -147,6 +147,12 @@ class Engine:
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self._executor.coarsen_locks(locks, max_key_count)
 
+    def add_intention_locks(self, locks: LockSet) -> None:
+        self._executor.add_intention_locks(locks)
+
+    def lock_replaced_operations(self, removed: Operations, added: Operations) -> LockSet:
+        return self._executor.planner.lock_replaced_operations(removed, added)
+
     def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet:
         return self._executor.planner.list_missing_locks(locks, iterate_operations(commit))
 

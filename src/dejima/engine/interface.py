@@ -404,6 +404,12 @@ class Database(CommitStore, Protocol):
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         """Return a set that covers `locks`, with a table lock for each table past `max_key_count` keys."""
 
+    def add_intention_locks(self, locks: LockSet) -> None:
+        """Turn an `Accepted.locks` into the locks of a trial that has only that step."""
+
+    def lock_replaced_operations(self, removed: Operations, added: Operations) -> LockSet:
+        """Return locks that conflict with each trial whose result changes if `added` replaces `removed`."""
+
     def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet:
         """Return what the logged `locks` of `commit` lack, because an index was created or dropped since."""
 

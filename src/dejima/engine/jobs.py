@@ -6,7 +6,7 @@ from typing import Any, Protocol, TypeVar
 from msgspec import Struct
 
 from dejima.config.model import Alliance, PeerConfig
-from dejima.engine.interface import Commit, Step, TrialRequest
+from dejima.engine.interface import Commit, Operations, Step, TrialRequest
 from dejima.model.changes import LockKey, LockSet, Row, RowUpdate
 from dejima.model.transactions import Statement, StatementResult
 
@@ -197,6 +197,10 @@ class LockEstimator(Protocol):
     def estimate_read_locks(self, statements: Sequence[Statement]) -> LockSet: ...
 
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet: ...
+
+    def add_intention_locks(self, locks: LockSet) -> None: ...
+
+    def lock_replaced_operations(self, removed: Operations, added: Operations) -> LockSet: ...
 
     def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet: ...
 

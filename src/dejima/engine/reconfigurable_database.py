@@ -271,6 +271,12 @@ class ManagedDatabase:
     def coarsen_locks(self, locks: LockSet, max_key_count: int) -> LockSet:
         return self.adapter.coarsen_locks(locks, max_key_count)
 
+    def add_intention_locks(self, locks: LockSet) -> None:
+        self.adapter.add_intention_locks(locks)
+
+    def lock_replaced_operations(self, removed: Operations, added: Operations) -> LockSet:
+        return self.adapter.lock_replaced_operations(removed, added)
+
     def list_missing_locks(self, locks: LockSet, commit: Commit) -> LockSet:
         return self.adapter.list_missing_locks(locks, commit)
 

@@ -104,7 +104,9 @@ class AttemptHost:
         )
         self._hot_keys = hot_keys = HotKeys(roster, clock)
         steps, round_grants = StepBuilder(roster, delegated_writes), RoundGrants(outbox)
-        trials = AttemptTrials(outbox, locks, runner, tracker, steps, self._absences, groups, sequencer)
+        trials = AttemptTrials(
+            outbox, self._estimator, locks, runner, tracker, steps, self._absences, groups, sequencer
+        )
         self._ranges = ranges = ClaimedRanges(roster, clock, outbox, self._estimator, locks, runner, attempts)
         executor = Executor(
             roster,

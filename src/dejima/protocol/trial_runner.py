@@ -6,6 +6,7 @@ is busy share the next job.
 
 import math
 from collections.abc import Callable, Container, Generator, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
 from functools import partial
@@ -44,6 +45,13 @@ class Wait(Enum):
     TICK = auto()
 
     __hash__ = object.__hash__
+
+
+class DiscardedTrialError(Exception):
+    """Raised in a canceled evaluation, in place of the answer to its request."""
+
+    def __init__(self, trial: Trial) -> None:
+        self.trial = trial
 
 
 _Result = TypeVar("_Result")
@@ -196,6 +204,9 @@ class TrialRunner:
 
     def _advance_task(self, task: _Task, trial: Trial | None) -> None:
         if self._tasks.get(task.owner) is not task:
+            if trial is not None:
+                with suppress(DiscardedTrialError):
+                    task.evaluation.throw(DiscardedTrialError(trial))
             task.evaluation.close()
             return
         try:

@@ -98,7 +98,11 @@ class StepRunner:
         """Run `step` in the open trial, and undo it if it is refused or a probe."""
         if not step.records_locks:
             return self._run_in_savepoint(step)
-        trial_locks, self._executor.locks = self._executor.locks, {}
+        if not (trial_locks := self._executor.locks):  # Interleaving reads them while the step runs.
+            if isinstance(result := self._run_in_savepoint(step), Accepted):
+                result.locks = trial_locks.copy()
+            return result
+        self._executor.locks = {}
         try:
             if isinstance(result := self._run_in_savepoint(step), Accepted):
                 result.locks = self._executor.locks

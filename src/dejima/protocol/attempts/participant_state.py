@@ -1,13 +1,14 @@
 """The state of one attempt at one participant, and its legal transitions."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass
 from enum import Enum, auto
 from typing import NamedTuple, Protocol
 
 from msgspec import Struct, structs
 
-from dejima.engine.interface import Operations, SkippedRows, StepResult, Trial
-from dejima.model.changes import LockKey
+from dejima.engine.interface import Accepted, Operations, SkippedRows, StepResult, Trial
+from dejima.model.changes import LockKey, LockSet
 from dejima.model.transactions import Outcome, Refusal
 from dejima.protocol.attempts.cascade import Cascade
 from dejima.protocol.attempts.client_run import ClientRun
@@ -86,6 +87,33 @@ class Revision(NamedTuple):
     view_changes: ViewChanges | None = None
 
 
+class Predecessor(NamedTuple):
+    attempt: "ParticipantState"
+    execution: Execution
+    locks: LockSet
+    """The object that `CommitHistory` gets at the apply."""
+
+
+class CachedStep(NamedTuple):
+    """See `StepCache`."""
+
+    result: Accepted
+    trial: Trial
+    """That of `result`, for its snapshot and its claimed keys."""
+    base: tuple[Operations, ...]
+    """Those of each step that precedes it and that its snapshot may lack."""
+    predecessors: Sequence[Predecessor]
+    """The attempts with steps in `base`."""
+    peer_lock_count: int
+
+
+@dataclass(slots=True)
+class StepCacheEntry:
+    """Lasts as long as one write in the queue of a range."""
+
+    cached: CachedStep | None = None
+
+
 class Origin(Protocol):
     """The coordinator of an attempt that no other peer knows yet."""
 
@@ -141,6 +169,7 @@ class ParticipantState(LockOwner):
         "skipped_rows",
         "start_tick",
         "start_time",
+        "step_cache_entries",
         "successors",
         "tickets",
         "timestamp",
@@ -209,6 +238,8 @@ class ParticipantState(LockOwner):
         """That delta waits for a batch of this peer, so the attempt itself gets no further trial."""
         self.tickets: dict[int, ParticipantState] = {}
         """In a batch of transferred writes, this peer's own attempts by step index. It shares their locks."""
+        self.step_cache_entries: Sequence[StepCacheEntry] = ()
+        """At the coordinator of such a batch, one for each step, until a trial requests its locks."""
         self.on_decided: tuple[Callable[[], None], ...] = ()
 
         self.granted_round = 0

@@ -84,8 +84,10 @@ class StepBuilder:
             step.max_row_count = self._roster.max_inline_rows
             ticket = batch.tickets.get(index)
             step.origin = ticket[1][0] if ticket else participation.header.coordinator
-            if participation.tickets and index not in participation.tickets:
-                step.records_locks = True  # For `list_invalid_tickets`.
+            if participation.step_cache_entries or (
+                participation.tickets and index not in participation.tickets
+            ):
+                step.records_locks = True  # For `StepCache` or `list_invalid_tickets`.
         for index in batch.probes & steps.keys():
             steps[index].is_probe = True
         return {index: None if index in unclaimed else steps[index] for index in sorted(steps)}

@@ -4,11 +4,13 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from dejima.engine.interface import Refused, Step, Trial, TrialRequest
+from dejima.engine.jobs import LockEstimator
 from dejima.model.changes import LockKey
 from dejima.model.spans import HAS_SPANS
 from dejima.protocol.attempts import pipeline
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
+from dejima.protocol.attempts.step_cache import StepCache
 from dejima.protocol.attempts.steps import StepBuilder, Steps
 from dejima.protocol.membership.absence_avoidance import AbsenceAvoider
 from dejima.protocol.membership.groups import Groups
@@ -54,6 +56,7 @@ class RemoteSequencer(Protocol):
 @dataclass(eq=False)
 class AttemptTrials:
     _outbox: Outbox
+    _estimator: LockEstimator
     _locks: LockTable
     _runner: TrialRunner
     _tracker: Tracker | None
@@ -88,23 +91,36 @@ class AttemptTrials:
             skipped_rows=participation.skipped_rows,
         )
         withdrawn_steps: dict[int, Refused] = {}
-        busy_count = 0
+        busy_count, may_combine = 0, True
+        trial: Trial | None
         stored_members = self._absences.get_stored_members() if self._absences.has_table_readers else ()
         skipped_locks = [other.held_locks for other in predecessors] if ranked_range else []
         while True:
-            if skipped_locks:
-                trial = yield from _run_beside_predecessors(request, predecessors)
-                if trial is not None and trial.needs_base:
-                    self._outbox.counters["replayed_bases"] += 1
-                    request.skipped_base, skipped_locks = (), []
-                    predecessors = pipeline.list_unapplied(predecessors)
+            cache = self._open_cache(participation, predecessors) if ranked_range else None
+            if cache and may_combine:
+                may_combine = False
+                combined = yield from cache.combine_steps(request)
+                if not cache.are_predecessors_unchanged():
+                    return None
+                if combined is None or _is_blocked_claim(combined):
                     continue
-            elif predecessors:
-                trial = yield from self._run_on_predecessors(participation, request, predecessors)
+                self._outbox.counters["reused_steps"] += cache.reused_count
+                trial = combined
+                predecessors = (*(each.attempt for each in cache.applied_predecessors), *predecessors)
+                skipped_locks += [each.locks for each in cache.applied_predecessors]
             else:
-                trial = yield request
+                if skipped_locks:
+                    evaluation = _run_beside_predecessors(request, predecessors)
+                else:
+                    evaluation = self._run_on_predecessors(participation, request, predecessors)
+                trial = yield from (cache.run_request(evaluation, request) if cache else evaluation)
             if trial is None:
                 return None
+            if trial.needs_base:
+                self._outbox.counters["replayed_bases"] += 1
+                request.skipped_base, skipped_locks = (), []
+                predecessors = pipeline.list_unapplied(predecessors)
+                continue
             if participation.range_key and busy_count < _MAX_BUSY_CLAIM_COUNT and _is_blocked_claim(trial):
                 busy_count += 1  # Its locks would stop or wound the chain of its range.
                 yield Wait.DATABASE
@@ -133,9 +149,19 @@ class AttemptTrials:
             return TrialRun(trial, results, unapplied, is_stale, view_changes, predecessors)
         return TrialRun(trial, results, predecessors, is_stale, view_changes)
 
+    def _open_cache(
+        self, participation: ParticipantState, predecessors: pipeline.Predecessors
+    ) -> StepCache | None:
+        """Return None unless the trial has only transferred writes, and no rule is about to change."""
+        entries, is_tracked = participation.step_cache_entries, self._tracker and self._tracker.is_enabled
+        if not entries or participation.held_locks or is_tracked or self._locks.has_exclusive_owner():
+            return None
+        return StepCache(self._estimator, entries, predecessors, self._locks.peer_lock_count)
+
     def lock_run(self, participation: ParticipantState, run: TrialRun) -> Evaluation[Wait | None]:
         """Like `TrialRunner.lock_trial`."""
         sharers, sequencer = (*run.predecessors, *participation.tickets.values()), self._sequencer
+        participation.step_cache_entries = ()  # They refer to earlier batches, and those to earlier ones.
         wait = self._runner.lock_trial(
             participation, run.trial, run.is_stale, sharers, may_be_stale=sequencer is not None
         )
@@ -159,6 +185,8 @@ class AttemptTrials:
     def _run_on_predecessors(
         self, participation: ParticipantState, request: TrialRequest, predecessors: pipeline.Predecessors
     ) -> Evaluation[Trial | None]:
+        if not predecessors:
+            return (yield request)  # type: ignore[no-any-return]
         if any(other.latch.is_closed for other in predecessors):
             yield Wait.POLL
             return None

@@ -11,7 +11,7 @@ that their members have accepted (model/range_batches.pml, journal/range-batches
 import math
 from collections import deque
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain, takewhile
 from random import Random
@@ -30,7 +30,7 @@ from dejima.protocol.attempts.coordinator_state import (
     StepsRefused,
     StepsUnsettled,
 )
-from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
+from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase, StepCacheEntry
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.delivery import Delivery
@@ -69,6 +69,7 @@ class _Write:
     is_retried: bool = False
     """A refusal has aborted its batch, in which it had the same position."""
     abort_count: int = 0
+    cache_entry: StepCacheEntry = field(default_factory=StepCacheEntry)
 
     def is_open(self) -> bool:
         return self.ticket.phase is Phase.EVALUATING
@@ -276,22 +277,33 @@ class RangeQueue(BatchPolicy):
             if (write := waiting.popleft()).is_open():
                 writes.append(write)
         # The claims then take the rows that the others return, which later batches need not replay.
-        return sorted(writes, key=lambda write: write.is_claim)
+        cached_count = max(
+            (index for index, each in enumerate(writes, 1) if each.cache_entry.cached), default=0
+        )
+        return writes[:cached_count] + sorted(writes[cached_count:], key=lambda write: write.is_claim)
 
     def _add_substitutes(self, retried: deque[_Write]) -> list[_Write]:
-        """Put the oldest waiting claim, or else the last retried one, behind each new probe."""
+        """Put a waiting claim, or else the last retried one, behind each new probe."""
         writes = []
         while retried:
             writes.append(write := retried.popleft())
             needs_substitute, write.needs_substitute, write.is_retried = write.needs_substitute, False, False
             if not (needs_substitute and retried):
                 continue
-            if (substitute := next(filter(_may_substitute, self.waiting), None)) is not None:
+            if (substitute := self._find_substitute()) is not None:
                 self.waiting.remove(substitute)
                 retried.appendleft(substitute)
             elif _may_substitute(retried[-1]):
                 retried.rotate()
         return writes
+
+    def _find_substitute(self) -> _Write | None:
+        """Return the oldest claim without a row, or else the last one, so that the others keep their rows."""
+        substitute = None
+        for substitute in filter(_may_substitute, self.waiting):
+            if substitute.cache_entry.cached is None:
+                break
+        return substitute
 
     def _start_attempt(self, writes: list[_Write]) -> None:
         scheduler = self._scheduler
@@ -315,6 +327,7 @@ class RangeQueue(BatchPolicy):
         )
         participation, cascade = attempt.participation, attempt.participation.cascade
         participation.range_key, self.batches[attempt] = self._range.key, steps
+        participation.step_cache_entries = [write.cache_entry for write in writes]
         cascade.transferred_changes = {
             index: (write.delta.group, write.delta.steps[0]) for index, write in steps.items()
         }

@@ -123,6 +123,8 @@ class LockTable:
         self.written_keys = self._holders.written_keys
         """A live view of the keys that some owner holds for writing."""
         self._exclusive_owners: set[LockOwner] = set()
+        self.peer_lock_count = 0
+        """Of the requests for `PEER_LOCK`. The rules and the schema change only after one."""
 
     def acquire_peer_lock(self, owner: LockOwner) -> bool:
         """Like `acquire`, for a lock that conflicts with every other. Repeat the call until it succeeds."""
@@ -130,6 +132,7 @@ class LockTable:
             for holder in self._holders.list_owners():
                 self.grant(holder, {PEER_LOCK: READ})
         self._exclusive_owners.add(owner)
+        self.peer_lock_count += 1
         return not owner.blockers and self.acquire(owner, {PEER_LOCK: EXCLUSIVE})
 
     def acquire(

@@ -117,6 +117,15 @@ class LockPlanner:
             order.add_row_locks(image, locks)
         return locks
 
+    def lock_replaced_operations(
+        self, removed: Sequence[RowOperation], added: Sequence[RowOperation]
+    ) -> LockSet:
+        """Like `lock_skipped_rows`, for a trial that has run after `removed` instead of `added`."""
+        locks = self.lock_skipped_rows([*((table, new, old) for table, old, new in removed[::-1]), *added])
+        for table, old, new in removed:
+            self._get_row_function(table)(old, new, locks)
+        return locks
+
     def _compile_row_function(self, table: str) -> Callable[[Image | None, Image | None, LockSet], None]:
         if table not in self._row_plans:  # An operation may also stand for a notification or a sequence.
             return lambda old, new, locks: None

@@ -1,0 +1,114 @@
+"""The retry of a range batch reuses exactly the steps whose results cannot have changed."""
+
+from collections import Counter
+
+import pytest
+
+from dejima.engine.engine import Engine
+from dejima.engine.jobs import RunTrials
+from dejima.model.transactions import Status
+from dejima.protocol.messages import Vote, VoteType
+from dejima.protocol.sequencer.history import CommitHistory
+from tests.protocol.scenarios import SqlAction
+from tests.protocol.test_range_batches import (
+    BOOK,
+    book_rides,
+    check_assignments,
+    create_scenario,
+    get_assignments,
+)
+
+with_and_without_workers = pytest.mark.parametrize("worker_count", [0, 2])
+
+
+def run_bookings(scenario, worker_count, ride_count):
+    scenario.add_workers(worker_count)
+    bookings = book_rides(scenario, range(ride_count))
+    statuses = Counter(map(scenario.wait_for_status, bookings))
+    assert statuses == {Status.COMMITTED: ride_count - 1, Status.REJECTED: 1}
+    return bookings
+
+
+@with_and_without_workers
+def test_retry_after_a_rejection_reuses_the_other_steps(worker_count):
+    scenario = create_scenario("new.value = 20")
+
+    bookings = run_bookings(scenario, worker_count, 60)
+
+    assert scenario.get_counter("refused_range_batches") == 1
+    assert scenario.get_counter("reused_steps") >= 20
+    assert scenario.get_counter("stale_trials") == 0
+    check_assignments(scenario, bookings)
+
+
+@with_and_without_workers
+def test_later_steps_run_again_if_the_substitute_takes_another_row(worker_count):
+    """The rides from 11 on cannot take vehicle 8, so it must go to ride 9."""
+    book_sql = BOOK.replace("AND value IS NULL", "AND value IS NULL AND (id <> 8 OR new.id <= 10)")
+    scenario = create_scenario("new.value = 8", book_sql=book_sql)
+
+    bookings = run_bookings(scenario, worker_count, 14)
+
+    assert get_assignments(scenario).get(8) in (9, 10)
+    check_assignments(scenario, bookings)
+
+
+@with_and_without_workers
+def test_later_steps_run_again_if_they_have_read_a_write_of_the_rejected_one(worker_count):
+    """The putback of ride 10 stores how many of the rides 8 and 9 exist."""
+    count_sql = "SELECT count(*) FROM ride WHERE id IN (8, 9)"
+    book_sql = f"{BOOK}; UPDATE vehicle SET since = ({count_sql}) WHERE id = 150 AND new.id = 10"
+    scenario = create_scenario("new.value = 8", book_sql=book_sql)
+
+    run_bookings(scenario, worker_count, 14)
+
+    assert scenario.select_rows("d", "SELECT since FROM vehicle WHERE id = 150") == [(1,)]
+    scenario.heal_and_check()
+
+
+@with_and_without_workers
+def test_steps_run_again_after_a_commit_between_the_abort_and_the_retry(worker_count):
+    scenario = create_scenario("new.value = 8")
+    scenario.add_workers(worker_count)
+    refusals = scenario.hold_messages(Vote, vote_type=VoteType.NO)
+    bookings = book_rides(scenario, range(14))
+    scenario.wait_until(lambda: refusals.packets)
+    retries = scenario.hold_results("d", RunTrials, 1)
+    scenario.release_messages(refusals)
+    scenario.wait_until(lambda: retries)
+    change = scenario.submit_transaction("d", SqlAction("UPDATE vehicle SET since = 500 WHERE id = 5"))
+    assert scenario.wait_for_status(change) is Status.COMMITTED
+    retries[0]()
+
+    assert Counter(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED: 13, Status.REJECTED: 1}
+    assert list(get_assignments(scenario)) == [vehicle for vehicle in range(14) if vehicle != 5]
+    scenario.heal_and_check()
+
+
+@pytest.mark.parametrize(
+    ("owner", "method", "result", "run_schedule"),
+    [
+        (
+            Engine,
+            "lock_replaced_operations",
+            {},
+            test_later_steps_run_again_if_the_substitute_takes_another_row,
+        ),
+        (
+            Engine,
+            "lock_replaced_operations",
+            {},
+            test_later_steps_run_again_if_they_have_read_a_write_of_the_rejected_one,
+        ),
+        (
+            CommitHistory,
+            "is_stale",
+            False,
+            test_steps_run_again_after_a_commit_between_the_abort_and_the_retry,
+        ),
+    ],
+)
+def test_schedule_detects_a_missing_validation(owner, method, result, run_schedule, monkeypatch):
+    monkeypatch.setattr(owner, method, lambda *_: result)
+    with pytest.raises(AssertionError):
+        run_schedule(0)
