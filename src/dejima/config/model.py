@@ -11,7 +11,8 @@ from dejima.config.levels import DEFAULT_PROTOCOL_LEVEL
 
 FAILOVER_TIMEOUT_SECONDS = 3.0
 """A peer with standbys may be silent this much longer before others refuse the writes that need it."""
-MAX_TRIAL_WORKERS = 3
+MAX_TRIAL_WORKERS = 12
+"""Each needs one of the slots that other nodes address."""
 MIN_WIDE_GROUP_SIZE = 128
 """From this member count on, a group is wide: sending each member a message takes several ticks."""
 
