@@ -15,6 +15,7 @@ _FAILOVER_TICKS = round(FAILOVER_TIMEOUT_SECONDS / TICK_SECONDS)
 _PROBE_GAP_TICKS = 3
 """Between a pong and the next probe. Otherwise a busy node gets a ping per tick from everyone who waits."""
 _PROBE_LIFETIME_TICKS = 1500
+_WIDE_PROBE_COUNT = 2
 _SILENT_TICKS = 50
 """After this long without a pong, a status names the node, even if its timeout is longer."""
 _EVICTED_PROBE_LIFETIME_TICKS = 50
@@ -73,10 +74,17 @@ class FailureDetector:
                 self._outbox.send(node, Ping(self._clock.now))
 
     def probe_members(self, group_names: Iterable[str]) -> None:
-        """Probe ahead of a write, so that the peers of a queue do not detect a failure one after another."""
-        groups = self._roster.alliance.groups
-        for name in group_names:
-            for member in groups[name].members if name in groups else ():
+        """Probe ahead of a write, so that the peers of a queue do not detect a failure one after another.
+
+        Of a wide group, take only the next members in a ring, so that not all connect to each other.
+        """
+        name, groups = self._roster.name, self._roster.alliance.groups
+        for group in filter(None, map(groups.get, group_names)):
+            members = group.members
+            if group.is_wide:
+                index = members.index(name) + 1 if name in members else 0
+                members = (members[index:] + members[:index])[:_WIDE_PROBE_COUNT]
+            for member in members:
                 self.probe_node(member)
 
     def is_unreachable(self, node: str, allowance_ticks: int = 0) -> bool:
