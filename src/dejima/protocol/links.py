@@ -47,6 +47,7 @@ class _Link:
 
 class LinkMonitor:
     def __init__(self, roster: Roster, clock: Clock, outbox: Outbox) -> None:
+        self._roster = roster
         self._clock = clock
         self._outbox = outbox
         self._witnesses = roster.alliance.witness_sets[roster.alliance.peers[roster.name]]
@@ -122,8 +123,12 @@ class LinkMonitor:
 
     def record_delta_age(self, node: str, seconds: float) -> None:
         """A delta took `seconds` by the clock of `node`. That is a round trip sooner than a pong can tell."""
-        if _LONG_ROUND_TRIP_SECONDS / 2 <= seconds < self._unreachable_seconds:
+        if _LONG_ROUND_TRIP_SECONDS / 2 <= seconds < self._unreachable_seconds and self._may_watch(node):
             self._record_old_delta(node, seconds)
+
+    def _may_watch(self, node: str) -> bool:
+        """The pings of a whole wide group would keep a slow node slow."""
+        return not self._roster.is_distant(node)
 
     def _record_old_delta(self, node: str, seconds: float) -> None:
         self.record_demand()
@@ -146,6 +151,7 @@ class LinkMonitor:
             if (
                 seconds + pong.vote_seconds < _MIN_SLOW_SECONDS
                 or now > self._last_demand_time + _WATCH_SECONDS
+                or not self._may_watch(node)
             ):
                 return
             link = self._watched[node] = _Link()

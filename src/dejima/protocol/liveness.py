@@ -11,6 +11,7 @@ from dejima.protocol.messages import Ping, Pong
 from dejima.protocol.outbox import Outbox
 
 _PING_INTERVAL_TICKS = 5
+_DISTANT_INTERVAL_TICKS = 100
 _FAILOVER_TICKS = round(FAILOVER_TIMEOUT_SECONDS / TICK_SECONDS)
 _PROBE_GAP_TICKS = 3
 """Between a pong and the next probe. Otherwise a busy node gets a ping per tick from everyone who waits."""
@@ -48,6 +49,7 @@ class FailureDetector:
         self.unprobed: set[str] = set()
         """Nodes that were unreachable when their probe ended. The next demand gives them a new timeout."""
         self._round_trip_ticks: dict[str, float] = {}
+        self._distant_ping_time = 0.0
         self._clock.add_timer(self._handle_tick, lambda: self.probes)
 
     def probe_node(self, node: str) -> int:
@@ -69,8 +71,10 @@ class FailureDetector:
 
     def ping_unprobed(self) -> None:
         """Ping each unreachable node that no transaction waits for, so that its return is noticed."""
+        if includes_distant := self._clock.now >= self._distant_ping_time:
+            self._distant_ping_time = self._clock.now + _DISTANT_INTERVAL_TICKS * TICK_SECONDS
         for node in self.list_unreachable() if self.unprobed else ():
-            if node not in self.probes:
+            if node not in self.probes and (includes_distant or not self._roster.is_distant(node)):
                 self._outbox.send(node, Ping(self._clock.now))
 
     def probe_members(self, group_names: Iterable[str]) -> None:
@@ -157,5 +161,8 @@ class FailureDetector:
             is_silent = silence_ticks >= self.timeout_ticks // 3 + self._clock.slack_ticks
             if failover_ticks and is_silent and node not in self.unreachable:
                 self._clock.standby_wait_time = self._clock.now
-            if silence_ticks % (_PING_INTERVAL_TICKS + self._clock.slack_ticks // 4) == 0:
+            interval_ticks = (
+                _DISTANT_INTERVAL_TICKS if self._roster.is_distant(node) else _PING_INTERVAL_TICKS
+            )
+            if silence_ticks % (interval_ticks + self._clock.slack_ticks // 4) == 0:
                 self._outbox.send(node, Ping(self._clock.now))

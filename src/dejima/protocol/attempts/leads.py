@@ -53,8 +53,8 @@ class Leads:
             self.straggler_time = self._clock.now
 
     def _announce_floor(self, attempt: CoordinatorState, timestamp: int, voters: Iterable[str]) -> None:
-        """Spare `voters` the wait that precedes a request for the floor."""
+        """Spare `voters` the wait that precedes a request for the floor. Of a wide group, few need it."""
         attempt.floor = timestamp
-        for peer in voters:
+        for peer in () if attempt.wide_group_size else voters:
             if attempt.votes[peer].proposal < timestamp - _MIN_LEAD_MICROSECONDS:
                 self._outbox.send(peer, Floor(attempt.participation.header.number, timestamp, is_lead=True))

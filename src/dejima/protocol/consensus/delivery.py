@@ -4,8 +4,10 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
+from dejima.config.model import MIN_WIDE_GROUP_SIZE
 from dejima.model.transactions import MemberReplies
 from dejima.protocol.attempts.table import AttemptTable
+from dejima.protocol.attempts.wide_groups import get_width_allowance
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.identifiers import AttemptId
@@ -16,6 +18,12 @@ from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.tracing import ReplyTrace
 
 RETRY_TICKS = 15
+
+
+def get_retry_interval(record: CommitRecord) -> int:
+    """Return the ticks after which the participants that have not confirmed get the decision again."""
+    count = len(record.revisions)
+    return RETRY_TICKS + (get_width_allowance(count) if count >= MIN_WIDE_GROUP_SIZE else 0)
 
 
 @dataclass(slots=True)
@@ -58,7 +66,7 @@ class Delivery(ABC):
     def track_commit(self, attempt_id: AttemptId, record: CommitRecord, origins: list[str]) -> None:
         """Like `deliver_commit`, if the first `Decision` messages are sent elsewhere."""
         name, number = attempt_id
-        retry_tick = self._clock.tick + RETRY_TICKS + self._clock.slack_ticks
+        retry_tick = self._clock.tick + get_retry_interval(record) + self._clock.slack_ticks
         self.unconfirmed[number] = UnconfirmedCommit(record, record.revisions.copy(), origins, retry_tick)
         participation = self._attempts.participations[attempt_id]
         participation.commit_record = record

@@ -18,3 +18,15 @@ class Roster:
         settings = alliance.settings
         self.max_inline_rows = min(settings.large_transaction_rows, settings.max_changed_rows)
         """An ordinary trial stops at this many rows, and then runs as a large one."""
+        self._distant_peers: tuple[Alliance | None, set[str]] = None, set()
+
+    def is_distant(self, node: str) -> bool:
+        """Return whether this peer has only wide groups with `node`, whose members may all ping it."""
+        if self._distant_peers[0] is not self.alliance:
+            groups = self.alliance.get_groups(self.name).values()
+            wide, narrow = (
+                {member for group in groups if group.is_wide is flag for member in group.members}
+                for flag in (True, False)
+            )
+            self._distant_peers = self.alliance, wide - narrow
+        return node in self._distant_peers[1]

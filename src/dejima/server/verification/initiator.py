@@ -11,7 +11,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from dejima.config.model import Group
+from dejima.config.model import MIN_WIDE_GROUP_SIZE, Group
 from dejima.engine.copies.comparison import TableComparison, TableReport
 from dejima.engine.copies.range_digests import RangeSummary
 from dejima.protocol.membership.groups import compute_fingerprint
@@ -20,6 +20,7 @@ from dejima.protocol.sequencer.barrier import SnapshotBarrier
 from dejima.server.verification.responder import SILENCE_TIMEOUT_SECONDS
 
 RESEND_INTERVAL_SECONDS = 0.2
+KEEPALIVE_INTERVAL_SECONDS = SILENCE_TIMEOUT_SECONDS / 10
 TIMESTAMP_MARGINS_SECONDS = (0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0, 2.0)
 """How far each try puts the timestamp ahead of all clocks, so that the request arrives before it passes."""
 
@@ -69,7 +70,8 @@ class Verification:
         self._mismatches: set[tuple[str, str]] = set()
         """The (group, member) pairs where the member has another definition."""
         self._reply_event = asyncio.Event()
-        self._resend_time = monotonic() + RESEND_INTERVAL_SECONDS
+        self._resend_seconds = RESEND_INTERVAL_SECONDS * max(1, len(self._group_names) / MIN_WIDE_GROUP_SIZE)
+        self._resend_time = self._keepalive_time = monotonic() + RESEND_INTERVAL_SECONDS
 
     async def compare_tables(self) -> dict[str, list[TableReport]]:
         """Return the reports of each group."""
@@ -183,10 +185,14 @@ class Verification:
         with suppress(TimeoutError):
             await asyncio.wait_for(self._reply_event.wait(), RESEND_INTERVAL_SECONDS)
         if monotonic() >= self._resend_time:
-            self._resend_time = monotonic() + RESEND_INTERVAL_SECONDS
+            self._resend_time = monotonic() + self._resend_seconds
+            if needs_keepalive := monotonic() >= self._keepalive_time:
+                self._keepalive_time = monotonic() + KEEPALIVE_INTERVAL_SECONDS
             for member, request in self._requests.items():
-                keepalive = VerifyRequest(request.group, self.session, 0)
-                self._send_request(member, keepalive if member in self._replies else request)
+                if member not in self._replies:
+                    self._send_request(member, request)
+                elif needs_keepalive:
+                    self._send_request(member, VerifyRequest(request.group, self.session, 0))
 
     def _send_request(self, member: str, request: VerifyRequest) -> None:
         self._barrier.send_message(member, request)

@@ -7,7 +7,7 @@ import multiprocessing
 import os
 import ssl
 import time
-from collections.abc import Awaitable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
@@ -43,6 +43,10 @@ AUDIT_NOTIFYING_FRACTION = 0.25
 MIN_SESSION_COUNT = 2
 SESSION_SECONDS = 0.2
 """A pool of SQL sessions has enough of them for transactions of this mean duration."""
+MAX_FULL_POOL_COUNT = 256
+SINGLE_SESSION_UTILIZATION = 0.05
+"""With more origins, a pool that would be busy for less of the time has one session. Each is a backend."""
+CONNECT_CONCURRENCY = 4
 FULL_RATE_PEER_COUNT = 10
 """An audit reads each peer of a larger region less often, so that the generator keeps its schedule."""
 
@@ -163,11 +167,12 @@ async def _run_shard(
         interactive_rates = estimate_interactive_rates(
             parameters, shard, peak_rate or load.client_count / SESSION_SECONDS, load.hot_zone_rate
         )
-        for name in workload.origins:
+
+        async def connect_origin(name: str) -> None:
             peer = manifest.peers[name]
             await _connect_to_peer(f"{name} at {peer.http_url}", pools[name].open_connection())
             if interactive_rates:
-                size = _compute_pool_size(interactive_rates.get(name, 0))
+                size = _compute_pool_size(interactive_rates.get(name, 0), len(workload.origins))
                 notifies = load.is_audited and peer.database_url.startswith("postgresql")
                 sql_tls_context = tls_context if peer.http_url.startswith("https:") else None
                 pool = session_pools[name] = SessionPool(
@@ -180,6 +185,8 @@ async def _run_shard(
                 )
                 resources.callback(pool.close)
                 await _connect_to_peer(f"the SQL port of {name}", pool.open_connections(statements[name]))
+
+        await _connect_origins(workload.origins, shard, connect_origin)
         gc.collect()
         gc.freeze()  # A collection that visits every vehicle would delay arrivals.
         pipe.send("")
@@ -209,9 +216,25 @@ def _create_endpoint(
     return PrimaryRouter(name, create_pools) if peer.standbys else create_pools()[0]
 
 
-def _compute_pool_size(transaction_rate: float) -> int:
+async def _connect_origins(
+    origins: Sequence[str], shard: Shard, connect_origin: Callable[[str], Awaitable[None]]
+) -> None:
+    """Each shard begins at another origin, so that they spread over the hosts."""
+    offset = shard.index * len(origins) // shard.count
+    remaining = iter([*origins[offset:], *origins[:offset]])
+
+    async def connect_remaining() -> None:
+        for name in remaining:
+            await connect_origin(name)
+
+    await asyncio.gather(*(connect_remaining() for _ in range(CONNECT_CONCURRENCY)))
+
+
+def _compute_pool_size(transaction_rate: float, origin_count: int) -> int:
     """The number of open transactions has a Poisson distribution. Allow for two standard deviations."""
     mean_count = transaction_rate * SESSION_SECONDS
+    if origin_count > MAX_FULL_POOL_COUNT and mean_count < SINGLE_SESSION_UTILIZATION:
+        return 1
     return MIN_SESSION_COUNT + math.ceil(mean_count + 2 * math.sqrt(mean_count))
 
 
