@@ -1,8 +1,11 @@
 """What keeps the start of a node cheap in a large alliance."""
 
+import math
+
 import pytest
 
-from dejima.config.model import Alliance, Group
+from dejima.config.group_graph import GroupGraph
+from dejima.config.model import MIN_WIDE_GROUP_SIZE, Alliance, Group
 from dejima.config.neighbourhood import MIN_GROUP_COUNT, select_nearby_groups
 from dejima.tools import alliance_cache
 
@@ -30,3 +33,19 @@ def test_the_cached_alliance_is_used_until_its_file_changes(tmp_path, monkeypatc
 
     file.write_text(file.read_text() + "[peers.second]\n")
     assert list(alliance_cache.load_cached_alliance(tmp_path).peers) == ["first", "second"]
+
+
+def test_a_wide_group_does_not_make_the_groups_of_all_its_members_near():
+    members = tuple(map(str, range(MIN_WIDE_GROUP_SIZE)))
+    groups = {f"own_{name}": Group((name, f"partner_{name}"), {}) for name in members}
+    alliance = Alliance("wide", {}, {}, groups | {"wide": Group(members, {})})
+
+    assert select_nearby_groups(alliance, "7").keys() == {"wide", "own_7"}
+
+
+def test_a_search_of_the_groups_avoids_the_excluded_peers():
+    graph = GroupGraph([("a", "b", "c"), ("c", "d"), ("b", "e"), ("e", "f"), ("f", "d"), ("x", "y")])
+
+    assert graph.compute_distances("a") == {"a": 0, "b": 1, "c": 1, "d": 2, "e": 2, "f": 3}
+    assert graph.find_distance(["a"], ["d", "x"], excluded_peers=["c"]) == 4
+    assert graph.find_distance(["a"], ["d", "x"], excluded_peers=["c", "e"]) == math.inf
