@@ -4,20 +4,18 @@ A commit carries its shared changes into the change feed. The keeper reads them 
 what has committed, and continues from its stored position after a restart, a restore or a failover.
 """
 
-import asyncio
 import logging
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
-from time import monotonic
 from typing import Protocol, TypeVar
 
 from dejima.certificates import CertificateError, Credentials
 from dejima.engine.commits.feed import decode_shared_commits
-from dejima.engine.commits.shared_changes import SharedCommit
 from dejima.engine.interface import Reader, ReceiptRow
 from dejima.protocol.receipt_messages import ReceiptBatches, ReceiptMessage, ReceiptRequest, SignedBatch
 from dejima.receipts import rows, signing
+from dejima.receipts.pacing import Pacer
 from dejima.receipts.rows import BatchKey, Progress, StoredChanges
 
 REQUEST_DELAY_SECONDS = 1.0
@@ -31,7 +29,6 @@ MAX_COMMIT_BYTES = 1 << 20
 MAX_BUFFERED_CHANGE_COUNT = 4 * signing.MAX_BATCH_CHANGE_COUNT
 MAX_UNSTORED_POSITION_COUNT = 10_000
 """The stored position may lag by this many commits without receipts, which a restart reads again."""
-_SLICE_SECONDS = 0.0005
 
 T = TypeVar("T")
 logger = logging.getLogger(__name__)
@@ -52,21 +49,11 @@ class KeeperHost(Protocol):
     def send_message(self, member: str, message: ReceiptMessage) -> None: ...
 
 
-async def _iterate_in_slices(values: Iterable[T]) -> AsyncIterator[T]:
-    """Let the event loop run between short slices of the work that produces and consumes `values`."""
-    end_time = monotonic() + _SLICE_SECONDS
-    for value in values:
-        yield value
-        if monotonic() > end_time:
-            await asyncio.sleep(0)
-            end_time = monotonic() + _SLICE_SECONDS
-
-
 class ReceiptKeeper:
     """Only one of its coroutines may run at a time."""
 
     def __init__(self, host: KeeperHost, progress: Progress, now: float) -> None:
-        self._host = host
+        self._host, self._pacer = host, Pacer()
         self.position = self._stored_position = progress.position
         self.awaited = dict.fromkeys(progress.awaited, now)
         """When each second became awaited, or when this process started."""
@@ -91,13 +78,13 @@ class ReceiptKeeper:
         entries: list[StoredChanges] = []
         change_count = 0
         while self.position < end_position:
-            read = partial(_read_feed_page, position=self.position)
-            last_position, commits = await self._host.read_database(read)
-            async for commit in _iterate_in_slices(commits):
+            page = await self._host.read_database(lambda reader: reader.read_feed_batches(self.position))
+            last_position = page[-1][0] if page else self.position
+            async for commit in self._pacer.iterate_values(decode_shared_commits(page, self.position)):
                 if commit.timestamp // 1_000_000 == int(now):
                     last_position = end_position = commit.position - 1
                     break
-                async for entry in _iterate_in_slices(signing.iterate_entries(commit)):
+                async for entry in self._pacer.iterate_values(signing.iterate_entries(commit)):
                     entries.append(entry)
                     if (change_count := change_count + len(entry.changes)) >= MAX_BUFFERED_CHANGE_COUNT:
                         await self._sign_entries(entries, now)
@@ -113,11 +100,13 @@ class ReceiptKeeper:
         name, get_file = self._host.name, self._host.get_credential_file
         credentials = Credentials(get_file("certificate_file"), get_file("private_key_file"))
         self._certificates[rows.compute_short_id(credentials.certificate)] = credentials.certificate
-        async for row in _iterate_in_slices(rows.iterate_change_rows(entries)):
+        async for row in self._pacer.iterate_values(rows.iterate_change_rows(entries)):
             await self._add_rows(row)
         certificate_row = rows.create_certificate_row(credentials.certificate)
         awaited_counts = Counter(key[:2] for key in self.awaited)
-        async for group, second, batch in _iterate_in_slices(signing.iterate_batches(credentials, entries)):
+        async for group, second, batch in self._pacer.iterate_values(
+            signing.iterate_batches(credentials, entries)
+        ):
             await self._add_rows(rows.create_batch_row((group, name, second), batch), certificate_row)
             for member in batch.recipients:
                 key = group, member, second
@@ -136,7 +125,7 @@ class ReceiptKeeper:
             self._host.get_credential_file("authority_file"),
         )
         certificates = {rows.compute_short_id(each): each for each in message.certificates}
-        async for batch in _iterate_in_slices(message.batches):
+        async for batch in self._pacer.iterate_values(message.batches):
             certificate = certificates.get(batch.certificate_id, b"")
             try:
                 signing.check_batch(batch, sender, certificate, authorities)
@@ -205,12 +194,6 @@ class ReceiptKeeper:
                 self.awaited.pop(key, None)
             elif key in due:
                 self._host.send_message(key[1], ReceiptRequest(key[0], key[2], known_seeds[key]))
-
-
-def _read_feed_page(reader: Reader, position: int) -> tuple[int, list[SharedCommit]]:
-    """Return the last position of the page after `position`, and its commits with shared changes."""
-    batches = reader.read_feed_batches(position)
-    return batches[-1][0] if batches else position, list(decode_shared_commits(batches, position))
 
 
 def _find_unsigned(reader: Reader, own_name: str, keys: set[BatchKey]) -> dict[BatchKey, list[bytes]]:

@@ -114,7 +114,6 @@ class ReceiptService:
                 )
             for _ in range(len(self._port.inbox)):
                 await keeper.handle_message(*self._port.inbox.popleft())
-                await asyncio.sleep(0)
             if is_renewal := self._is_enabled and time.monotonic() > renewal_time:  # Or it would expire.
                 renewal_time = time.monotonic() + self._renewal_seconds
             await keeper.flush_work(renews_progress=is_renewal)
