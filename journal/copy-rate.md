@@ -43,4 +43,13 @@ A direct reader of the joiner's database sees a large copy grow. No option remov
 | Staging tables, and a swap at the switch | Rows arrive through the member's putbacks, which write its own tables and fire its triggers. |
 | Locking the tables against readers | It also blocks the peer's other groups, which may use the same tables. |
 
-Reads through the peer are refused with `copy_incomplete`.
+Reads through the peer are refused with `copy_incomplete`. Nor can the direct reads, or the join, be refused:
+
+| Refusal | Why not |
+|---|---|
+| Of a SQLite reader | SQLite runs no hook or trigger for another connection's read. A file lock would stop reads of all tables, and the peer's own readers. |
+| Of a PostgreSQL reader, by `REVOKE` or a row security policy | A superuser bypasses both. A policy that hides the copied rows needs a mark on each, and cannot show the old version of an updated row. |
+| Renaming the tables for the time of the copy | A reader of the member's other rows would fail for minutes, and SQLite rewrites every view and trigger that names them. |
+| Of a join above one commit | Such a join is ordinary input: the one above has 400,000 rows. |
+
+These follow from the databases' manuals, and none was built. Until the switch, the joiner is no member of the group, and its copied rows are its own.

@@ -23,7 +23,7 @@ A statement that merely stores a decimal is unchanged. The proofs still read the
 ## One format per UUID or TIME column
 
 Parameters used to take the text of the stored row with the same key. That needed the keys of each `INSERT`, the texts of the open
-transaction and a tracker of the change feed, and eight tests still failed: a computed key, a derived table or a concurrent insertion
+transaction and a tracker of the change feed, and nine tests still failed: a computed key, a derived table or a concurrent insertion
 had no row to copy from. A column now has one format, which the capture hook enforces, so a conversion needs only the column.
 
 | Option | Why not |

@@ -13,7 +13,7 @@ a view's computed column and a literal with `::numeric`. Stored uses keep their 
 has the bound decimal, so by the code, a retry of such a statement across the upgrade gets `idempotency_key_reused`. That was not run.
 
 **Failed attempt.** A derived table's column was rounded too, unless a column of its name was stored. An independent tester (a model), SQLite
-values, showed that `INSERT ... SELECT *` then committed the rounded value. Such a column has one binding, so it remains text.
+values, showed that `INSERT ... SELECT *` then committed the rounded value. Such a column has one binding, so it remains text, and its comparison with a computed value is refused.
 
 **Test.** `tests/frontends/test_parameter_comparisons.py::test_long_decimal_is_compared_as_a_number`, and
-`test_long_decimal_of_a_derived_table_is_both_stored_and_compared` as an expected failure
+`test_long_decimal_of_a_derived_table_is_not_compared_as_text`

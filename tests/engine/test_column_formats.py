@@ -1,6 +1,7 @@
 """Each UUID and TIME column of a managed SQLite table has one text format."""
 
 from contextlib import closing
+from datetime import time
 from uuid import UUID
 
 import apsw
@@ -31,13 +32,19 @@ def bind_uuid(member, sql, value=KEY):
         ("device", [*(UUID(int=number + 1000) for number in range(40)), KEY.hex]),
         ("device", [str(KEY).capitalize()]),
         ("starts_at", [*["09:00:00"] * 40, "09:30"]),
-        ("starts_at", ["09:00:00.5", "09:30:00.500"]),
+        ("starts_at", ["09:00:00.5", "09:30:00.500", "09:30:10.000"]),
     ],
 )
-def test_installation_refuses_several_formats(sqlite_url, column, texts):
+def test_installation_refuses_several_formats_and_names_a_conversion(sqlite_url, column, texts):
     script = ";".join(build_insertion(index, column, text) for index, text in enumerate(texts))
-    with pytest.raises(ConfigurationError, match=rf"(?s)slot\.{column} has .* UPDATE slot SET {column} ="):
+    with pytest.raises(ConfigurationError, match=rf"slot\.{column} has .* several text formats") as refusal:
         Member(sqlite_url, SCHEMA + script)
+    with closing(apsw.Connection(sqlite_url.removeprefix("sqlite:///"))) as connection:
+        connection.execute(str(refusal.value).partition("convert it: ")[2])
+    with closing(Member(sqlite_url, SCHEMA)) as member:
+        parse_text = UUID if column == "device" else time.fromisoformat
+        stored_texts = [text for (text,) in member.select_rows(f"SELECT {column} FROM slot ORDER BY id")]
+        assert list(map(parse_text, stored_texts)) == [parse_text(str(text)) for text in texts]
 
 
 @pytest.mark.parametrize(

@@ -203,10 +203,22 @@ def test_later_text_cast_does_not_hide_an_unknown_type(urls):
         fetch_rows(urls[0], sql, ["3"])
 
 
+@pytest.mark.parametrize("value", [Decimal("2.5"), Decimal("-1.5"), Decimal(7), 2.5, 1.75])
+@pytest.mark.parametrize("sql", ["UPDATE ride SET cents = $1", "INSERT INTO ride (id, cents) VALUES (3, $1)"])
+def test_fractional_parameter_is_rounded_for_an_integer_column(urls, sql, value):
+    assert_equal_results(urls, f"{sql} RETURNING cents", [value])
+
+
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.DatatypeMismatch, reason="only arithmetic is rounded")
-@pytest.mark.parametrize(("expression", "parameters"), [("$1", [Decimal("1.5")]), ("1.5", []), ("rate", [])])
-def test_update_without_arithmetic_rounds(urls, expression, parameters):
-    assert_equal_results(urls, f"UPDATE ride SET cents = {expression} RETURNING cents", parameters)
+@pytest.mark.parametrize("expression", ["1.5", "rate"])
+def test_update_without_arithmetic_rounds(urls, expression):
+    assert_equal_results(urls, f"UPDATE ride SET cents = {expression} RETURNING cents", [])
+
+
+@pytest.mark.parametrize("value", ["7", "007", "7.5", "true", "x", None])
+def test_json_value_is_compared_as_text_with_a_text_parameter(urls, value):
+    assert_equal_results(urls, "SELECT id FROM event WHERE $1::text IS NULL OR data->>'k' = $1", [value])
+    assert_equal_results(urls, "SELECT id FROM event WHERE data->>'k' <> $1::varchar", [value])
 
 
 @pytest.mark.parametrize("source", ["VALUES ({})", "SELECT {}"])
@@ -246,9 +258,6 @@ def test_several_json_values_are_compared_as_text(urls):
     assert_equal_results(urls, sql, ["7", "1", Decimal("1.5")])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="->> with a parameter as its path has type json"
-)
 def test_json_number_at_a_parameter_path_is_compared_as_text(urls):
     assert_equal_results(
         urls, "SELECT id FROM event WHERE data->>$1::text = $2 OR $2::text IS NULL", ["k", "7"]

@@ -147,7 +147,10 @@ class PostgresqlReader:
             return StepError("read_only", "a query cannot write: send a transaction", status=Status.INVALID)
         if error.sqlstate == STALE_RESULT_TYPE:
             self.close()
-        return self._cancellation or translate_error(error, is_client_sql=True)
+        step_error = self._cancellation or translate_error(error, is_client_sql=True)
+        if step_error.status is Status.REJECTED:  # Only a write can be rejected.
+            step_error.status = Status.INVALID
+        return step_error
 
     def _cancel_if_due(self, elapsed_seconds: float) -> None:
         is_due = self._is_interrupted or self._spent_seconds + elapsed_seconds > self._timeout_seconds

@@ -33,6 +33,7 @@ from dejima.engine.interface import Commit
 from dejima.engine.refusals import StepError
 from dejima.errors import ConfigurationError
 from dejima.model.changes import READ, WRITE, LockSet, Row
+from dejima.sql.text import quote_name
 
 if TYPE_CHECKING:
     from dejima.engine.shares import SharedView
@@ -43,7 +44,15 @@ Target = tuple[str, str, str]
 """The name of a UUID or time parameter, and the table and the column that store it."""
 
 _TEXT_UUID_FORMATS = tuple(UuidFormat(*flags) for flags in product(*[(False, True)] * 3, [True]))
-_CONVERSION_EXAMPLES = {"uuid": "lower({})", "time": "time({})"}
+_CONVERSION_SQL = {
+    "uuid": "UPDATE {0} SET {1} = (SELECT printf('%.8s-%.4s-%.4s-%.4s-%s', digits, substr(digits, 9), "
+    "substr(digits, 13), substr(digits, 17), substr(digits, 21)) "
+    "FROM (SELECT lower(replace(trim({1}, '{{}}'), '-', '')) AS digits)) "
+    "WHERE typeof({1}) = 'text' AND length(replace(trim({1}, '{{}}'), '-', '')) = 32",
+    "time": "UPDATE {0} SET {1} = iif(length({1}) = 5, {1} || ':00', rtrim(rtrim({1}, '0'), '.')) "
+    "WHERE {1} GLOB '??:??' OR {1} GLOB '??:??:??.*0'",
+}
+"""By type name, what gives a column canonical values without losing a digit."""
 
 logger = logging.getLogger(__name__)
 
@@ -109,11 +118,13 @@ class ColumnFormats:
         for table, name in (each for each, formats in self._committed.items() if not formats):
             type_name = self._columns[table, name].type_name
             cause = f"column {table}.{name} has {type_name.upper()} values in several text formats"
-            example = _CONVERSION_EXAMPLES[type_name].format(name)
-            fix = f"convert them to one, as in UPDATE {table} SET {name} = {example}, or declare it as TEXT"
+            sql = _CONVERSION_SQL[type_name].format(quote_name(table), quote_name(name))
+            fix = f"declare it as TEXT, or convert it: {sql}"
             if is_first_start:
                 raise ConfigurationError(file, "database", cause, fix)
-            logger.warning("mixed_column_formats", extra={"cause": cause, "fix": f"{fix}; then restart"})
+            logger.warning(
+                "mixed_column_formats", extra={"cause": cause, "fix": f"run this, and restart: {sql}"}
+            )
 
     def register_views(self, views: Iterable["SharedView"]) -> None:
         """Make the putbacks of `views` receive each UUID outside a key in the format of its base column."""

@@ -27,7 +27,7 @@ if TYPE_CHECKING:
 
 COMPUTATION_PATTERN = re.compile(r"[\w\")]\s*[-+*/]|\bavg\s*\(", re.IGNORECASE)
 _FRACTION_PATTERN = re.compile(r"\.[0-9]|\b(avg|numeric|decimal|real|float[48]?|double)\b", re.IGNORECASE)
-_INTEGER_TYPES = ("smallint", "int", "integer", "bigint")
+INTEGER_TYPES = ("smallint", "int", "integer", "bigint")
 _CHILD_SPANS = "child_spans"
 
 
@@ -66,7 +66,7 @@ def _insert_calls(sql: str, tables: tuple[Relation, ...], parameter_types: Param
         resolver, insertions = TypeResolver(tables, parameter_types), list[tuple[int, str]]()
         for names, source in _list_assignments(tree, resolver.list_implicit_columns(target)):
             indexes = [
-                index for index, name in enumerate(names) if types.get(fold_name(name)) in _INTEGER_TYPES
+                index for index, name in enumerate(names) if types.get(fold_name(name)) in INTEGER_TYPES
             ]
             insertions += _list_insertions(source, indexes, resolver)
         text = spans.text
@@ -125,7 +125,11 @@ def _list_insertions(
             yield span[1], f") SELECT {', '.join(outputs)} FROM assigned_rows_ WHERE true "
         return
     for index, value in enumerate(source.expressions if isinstance(source, exp.Tuple) else [source]):
-        if index in indexes and value.find(exp.Binary, exp.Column) and (span := _get_span(value)):
+        if (
+            index in indexes
+            and value.find(exp.Binary, exp.Column, exp.Placeholder)
+            and (span := _get_span(value))
+        ):
             function = _select_function([_infer_assigned_type(value, resolver)])
             if function:
                 yield from ((span[0], f" {function}("), (span[1], ")"))

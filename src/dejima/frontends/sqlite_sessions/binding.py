@@ -22,7 +22,7 @@ from dejima.backends.sqlite.timestamp_formats import NATIVE_FORMAT, TimestampFor
 from dejima.config.model import ColumnType
 from dejima.engine.interface import Reader
 from dejima.frontends.sqlite_sessions.arithmetic import rewrite_arithmetic
-from dejima.frontends.sqlite_sessions.assignments import round_assignments
+from dejima.frontends.sqlite_sessions.assignments import INTEGER_TYPES, round_assignments
 from dejima.frontends.sqlite_sessions.inference import Description, describe_statement
 from dejima.frontends.sqlite_sessions.lookup_texts import LookupResolver
 from dejima.frontends.sqlite_sessions.type_resolver import DATETIME_RESULT, ParameterTypes, StoredColumn
@@ -40,6 +40,10 @@ _MAX_EXPANDED_VALUE_COUNT = 1000
 """Per statement and type. Each of them may become eight parameters."""
 _ALTERNATIVE_INFIX = "_text_"
 _FIRST_ALTERNATIVE_PATTERN = re.compile(rf":\w+{_ALTERNATIVE_INFIX}0")
+_LONG_DECIMAL_REFUSAL = (
+    f"{REFUSAL_FUNCTION}('SQLite cannot compare a column of a derived table that has a decimal parameter "
+    "with more digits than a float: round it, or compare the parameter itself')"
+)
 _BRANCH_WORDS = {"case", "coalesce", "if", "ifnull", "iif", "union"}
 _MIDNIGHT_SUFFIX = "T00:00:00+00:00"
 _FRACTION_PATTERN = re.compile(r"(?<=:[0-9]{2})\.([0-9]{1,6})(?![0-9])")
@@ -63,6 +67,12 @@ def _round_numeric(text: str) -> int | float | str:
             if (number := Decimal(text)).is_finite():
                 return int(number) if abs(number) < 2**63 and number == int(number) else float(number)
     return converted
+
+
+def _is_long_decimal(value: Any) -> bool:
+    return (
+        type(value) is str and type(convert_numeric(value)) is str and type(_round_numeric(value)) is not str
+    )
 
 
 def _format_fraction(match: re.Match[str]) -> str:
@@ -90,6 +100,8 @@ class Use(NamedTuple):
     """The column that stores the parameter, also through a derived table."""
     needs_number: bool = False
     """SQLite would order the text of a decimal after every number here."""
+    is_compared_output: bool = False
+    """It would do so with the column of a derived table, which may also be stored with all its digits."""
 
     def get_collation(self, type_name: str) -> str | None:
         """Return the collation that a value of `type_name` needs here. No index serves it."""
@@ -156,6 +168,11 @@ class ParameterBinder(Struct, frozen=True):
         return any(
             use.needs_float(kind) for name, kind in type_names.items() for use in self.uses.get(name, ())
         )
+
+    def is_stored_as_integer(self, names: Collection[str]) -> bool:
+        """Return whether an integer column receives one of the parameters `names`."""
+        uses = (use for name in names for use in self.uses.get(name, ()))
+        return any(use.target and use.type_name in INTEGER_TYPES for use in uses)
 
     def has_lookups(self, type_names: Mapping[str, str]) -> bool:
         """Return whether one of the parameters of `type_names` needs `resolve_lookups`."""
@@ -236,6 +253,9 @@ class ParameterBinder(Struct, frozen=True):
                 parameters[own_name := name if is_first_value else _get_use_name(name, index)] = value
                 if use.target and type_name in FORMATS:
                     targets.append((own_name, *use.target))
+                if use.is_compared_output and type_name == "decimal" and _is_long_decimal(value):
+                    texts.setdefault(name, []).append(_LONG_DECIMAL_REFUSAL)
+                    continue
                 if alternatives:
                     prefix = _get_use_name(name, index) + _ALTERNATIVE_INFIX
                     names = [f"{prefix}{number}" for number in range(len(alternatives))]
@@ -322,6 +342,7 @@ def create_binder(
             name in split.derived_output_parameters,
             min(columns) if columns and not is_compared else None,
             name in split.unconverted_parameters or (is_compared and not columns),
+            name in split.unconverted_output_parameters,
         )
 
     uses = {

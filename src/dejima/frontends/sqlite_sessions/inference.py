@@ -59,6 +59,8 @@ class Description(Struct, frozen=True):
     """Those that are the right operand of a comparison with `=`."""
     sort_types: set[str | None] = set()
     """Of the terms of ORDER BY. None stands for an unknown type, such as that of a column number."""
+    output_parameters: dict[int, str] = {}
+    """By index of a result column that is only a parameter, its name."""
     condition_indexes: list[int] = []
     """Of the result columns whose values are those of conditions."""
     derived_output_parameters: set[str] = set()
@@ -67,6 +69,8 @@ class Description(Struct, frozen=True):
     """By name of such a parameter, the columns that store a column with the name of its own."""
     unconverted_parameters: set[str] = set()
     """Those that are compared with a computed value, to whose type SQLite does not convert them."""
+    unconverted_output_parameters: set[str] = set()
+    """Those of `derived_output_parameters` whose column is compared in that way."""
 
 
 def describe_statement(reader: Reader, sql: str, parameter_types: ParameterTypes = ()) -> Description:
@@ -160,6 +164,9 @@ def _infer_types(
                 declared or inferred for declared, inferred in zip(column_types, types, strict=True)
             ]
         elif len(outputs) == len(column_types):
+            for index, output in enumerate(outputs):
+                if isinstance(value := output.unalias().unnest(), exp.Placeholder):
+                    description.output_parameters[index] = value.name
             column_types = [
                 declared_type or resolver.get_type(output)
                 for declared_type, output in zip(column_types, outputs, strict=True)
@@ -226,7 +233,7 @@ def _get_derived_column_name(placeholder: exp.Expr) -> str:
 def _follow_parameters(
     statement: exp.Expr, resolver: TypeResolver, tables: tuple[Relation, ...], description: Description
 ) -> None:
-    """Set `derived_target_columns` and `unconverted_parameters` of `description`."""
+    """Set `derived_target_columns` and the unconverted parameters of `description`."""
     computed_columns = {
         StoredColumn(table.name, fold_name(name))
         for table in tables
@@ -246,9 +253,18 @@ def _follow_parameters(
         nodes = [column for column in statement.find_all(exp.Column) if column.name == name]
         return {each for node in nodes if not find_predicate(node) for each in resolver.find_columns(node)}
 
+    @cache
+    def has_unconverted_use(name: str) -> bool:
+        return any(
+            column.name == name and is_unconverted(column) for column in statement.find_all(exp.Column)
+        )
+
     for placeholder in statement.find_all(exp.Placeholder):
         if (name := placeholder.name) in description.derived_output_parameters:
-            description.derived_target_columns[name] = find_targets(_get_derived_column_name(placeholder))
+            column_name = _get_derived_column_name(placeholder)
+            description.derived_target_columns[name] = find_targets(column_name)
+            if has_unconverted_use(column_name):
+                description.unconverted_output_parameters.add(name)
         if is_unconverted(placeholder):
             description.unconverted_parameters.add(name)
 

@@ -31,7 +31,7 @@ def _convert_operands(sql: str, name: str) -> str:
         operand_spans = [
             _find_operand_span(each, spans)
             for each in tree.find_all(exp.Placeholder)
-            if each.name == name and find_predicate(each)
+            if each.name == name and find_predicate(each) and not _is_null_test(each.parent)
         ]
         if not operand_spans or None in operand_spans:
             return ""
@@ -48,6 +48,10 @@ def _convert_operands(sql: str, name: str) -> str:
             text, previous_start = text[:start] + text_sql + text[end:], start
         return text
     return ""
+
+
+def _is_null_test(node: exp.Expr | None) -> bool:
+    return isinstance(node, exp.Is) and isinstance(node.expression, exp.Null)
 
 
 def _find_operand_span(parameter: exp.Expr, spans: SourceSpans) -> tuple[int, int] | None:

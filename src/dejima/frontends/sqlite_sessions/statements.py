@@ -49,6 +49,8 @@ TRUNCATING_TYPES = {
     values.get_type_oid(name): name for name in ("date", "time", "timestamp", "text", "varchar")
 }
 """A cast to one of these types can discard a part of a timestamp, or the type of a number or a boolean."""
+RESULT_TYPE_NAMES = {values.get_type_oid(name): name for name in values.RESULT_TYPES}
+TEXT_OIDS = values.get_type_oid("text"), values.get_type_oid("varchar")
 INDETERMINATE_DATATYPE = "42P18"
 NO_DATA = messages.NoData().to_wire()
 
@@ -99,7 +101,13 @@ class PreparedStatement:
                 )
                 is_integer = type_name in values.NARROW_INTEGER_TYPES  # Every SQLite column takes 64 bits.
                 self.parameter_oids[index] = values.get_type_oid("bigint" if is_integer else type_name)
-        return self._binder.description
+        description = self._binder.description
+        if not description.output_parameters:
+            return description
+        type_oids, column_types = dict(self._list_effective_oids()), description.column_types.copy()
+        for index, name in description.output_parameters.items():
+            column_types[index] = RESULT_TYPE_NAMES.get(type_oids.get(name, 0), column_types[index])
+        return structs.replace(description, column_types=column_types)
 
     async def _fetch_binder(self, transactions: TransactionManager) -> ParameterBinder:
         if self.command or self.tag == "COPY" or not self.source:
@@ -116,15 +124,19 @@ class PreparedStatement:
     async def _round_assignments(self, transactions: TransactionManager) -> str:
         sql = self.translation.sql
         is_assignment = self.translation.keyword in ("INSERT", "REPLACE", "UPDATE")
-        if not is_assignment or not COMPUTATION_PATTERN.search(re.sub(syntax.STRING, "0", sql)):
+        if not is_assignment:
             return sql
         converted_types = self._find_converted_types()
         decimal_types = {name: kind for name, kind in converted_types.items() if kind == "decimal"}
         types = tuple((dict(self._fractional_types) | decimal_types).items())
-        if (
-            types
-            or (self._binder and self._binder.has_decimal_division(converted_types))
-            or transactions.context.queries.read_inline(partial(may_compute_fraction, sql=sql))
+        binder = self._binder
+        if (binder and binder.is_stored_as_integer(dict(types))) or (
+            COMPUTATION_PATTERN.search(re.sub(syntax.STRING, "0", sql))
+            and (
+                types
+                or (binder and binder.has_decimal_division(converted_types))
+                or transactions.context.queries.read_inline(partial(may_compute_fraction, sql=sql))
+            )
         ):
             return await transactions.call_reader(partial(round_assignments, sql=sql, parameter_types=types))
         return sql
@@ -167,6 +179,12 @@ class PreparedStatement:
             name: type_names[oid] for name, oid in self._list_effective_oids() if oid in type_names
         }
 
+    def _depends_on_context(self) -> bool:
+        """Return whether a float parameter may need rounding, or a text may be compared with JSON."""
+        return bool(self.is_write and self._fractional_types) or (
+            "->>" in self.source and bool(self.parameter_oids)
+        )
+
     def _find_temporal_names(self) -> set[str]:
         return {
             name for name, type_name in self._find_converted_types().items() if type_name in TEMPORAL_TYPES
@@ -181,7 +199,7 @@ class PreparedStatement:
         if self._binder and self._find_temporal_names():
             binder = await self._fetch_binder(transactions)  # A column may have got its first values since.
             self._binder = structs.replace(self._binder, uses=binder.uses)
-        elif self._untyped_indexes or self._find_converted_types():
+        elif self._untyped_indexes or self._find_converted_types() or self._depends_on_context():
             await self.describe(transactions)
         parameters: dict[str, Any] = dict(self.translation.constants)
         for index, is_binary in enumerate(_expand_formats(format_codes, len(data))):
@@ -228,19 +246,23 @@ class PreparedStatement:
     ) -> str:
         """Refuse a text that may stand for a number or a boolean, where SQLite would compare it as text.
 
-        If it is cast to text elsewhere and compared with `->>`, return `sql` with that operand as text.
+        If it is a text, or is cast to text elsewhere, return `sql` with a compared `->>` operand as text.
         """
-        for index in self._untyped_indexes:
-            name = syntax.get_parameter_name(index)
-            if (
-                name in ambiguous_names
-                and (text := parameters[name])
-                and (values.NUMBER_PATTERN.fullmatch(text) or text in ("true", "false"))
+        for index in range(len(self.parameter_oids)) if "->>" in sql else self._untyped_indexes:
+            name, is_untyped = syntax.get_parameter_name(index), index in self._untyped_indexes
+            if type(text := parameters[name]) is str and (
+                values.NUMBER_PATTERN.fullmatch(text) or text in ("true", "false")
             ):
                 cast = self.translation.casts.get(index)
-                is_text = cast and TRUNCATING_TYPES.get(cast.oid) in ("text", "varchar")
+                is_text = (
+                    cast.oid in TEXT_OIDS
+                    if cast
+                    else not is_untyped and self.parameter_oids[index] in TEXT_OIDS
+                )
                 rewrite = partial(rewrite_json_comparisons, sql=sql, name=name)
-                if not (is_text and (sql := await transactions.call_reader(rewrite))):
+                if is_text and "->>" in sql and (rewritten_sql := await transactions.call_reader(rewrite)):
+                    sql = rewritten_sql
+                elif is_untyped and name in ambiguous_names:
                     raise _build_type_error(index, ("bigint", "float8", "boolean", "text"))
         return sql
 

@@ -286,8 +286,8 @@ class TypeResolver:
     def _list_element_counterparts(self, row: exp.Expr, index: int) -> Iterator[_Counterpart]:
         """Handle element `index` of a row that is inserted, or compared with another row."""
         own_row = row
-        while isinstance(row.parent, exp.Values | exp.SetOperation | exp.Subquery):
-            row = row.parent
+        while isinstance(row.parent, exp.Values | exp.SetOperation | exp.Subquery) or _is_copied(row):
+            row = (row.parent_select if _is_copied(row) else row.parent) or row
         if isinstance(owner := row.parent, exp.Insert):
             target = get_target(owner)
             names = [column.name for column in owner.this.expressions]
@@ -375,6 +375,16 @@ class TypeResolver:
         if isinstance(value, StoredColumn):
             return value
         return self._resolve_reference(value) if isinstance(value, Reference) else self._resolve_value(value)
+
+
+def _is_copied(source: exp.Expr) -> bool:
+    """Return whether `source` is the table of an inserted `SELECT * FROM` without other clauses."""
+    select = source.parent.parent if isinstance(source.parent, exp.From) else None
+    return (
+        isinstance(select, exp.Select)
+        and isinstance(select.parent, exp.Insert)
+        and [type(each) for each in select.iter_expressions()] == [exp.Star, exp.From]
+    )
 
 
 def _counts_whole_seconds(node: exp.Expr) -> bool:
