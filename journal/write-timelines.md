@@ -16,7 +16,7 @@ the cascade, whichever one was slow, and cover one attempt in seven. A write tha
 The coordinator appends one tuple for each vote and each confirmation. Nothing else is computed for a write that is neither slow nor looked up.
 A write of three members in the simulator runs 66,672 bytecodes instead of 66,482, which is 0.3% more.
 The owner of a range batch sends each origin the times of each of its writes in `Finished`, selected by the steps that each vote names.
-That is what the origin would have seen in an attempt of its own. A queue host does not know which member a delegated write reached, so that has no members.
+That is what the origin would have seen in an attempt of its own. The host of a hot row's queue does the same for delegated writes, so votes on its turns name their steps too.
 
 ## Counting rejections
 

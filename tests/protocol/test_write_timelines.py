@@ -8,6 +8,7 @@ from dejima.model.transactions import Status
 from dejima.protocol.interface import RejectionCount
 from dejima.protocol.messages import Confirm, Delta, Finished, Vote
 from dejima.verification.simulation.actions import UpdateItem
+from dejima.verification.simulation.layout import PeerLayout
 from tests.protocol import test_coalescing as coalescing
 from tests.protocol import test_range_batches as batches
 from tests.protocol.scenarios import LayoutScenario
@@ -87,6 +88,26 @@ def test_origin_of_a_transferred_write_learns_only_of_that_writes_members():
         replies = [each for message in messages for each in (message.replies or {}).values()]
         assert replies
         assert {name for each in replies for name, *_ in each.votes + each.confirmations} <= {app, *"dfg"}
+
+
+def test_delegated_write_names_its_slow_member_and_none_that_only_its_turn_has_reached():
+    """All members share item 0, and all but f share item 10."""
+    scenario = LayoutScenario("ab bc cd de ef:0", PeerLayout(delegates=True))
+    for item_id in (0, 10):
+        scenario.create_contention("ad", item_id)
+    held = scenario.hold_messages(Confirm, sender="d")
+    writes = [scenario.submit_transaction("a", UpdateItem(item_id)) for item_id in (0, 10) * 4]
+    scenario.wait_for_message(Confirm, sender="d")
+    scenario.run_for(DELAY_SECONDS)
+    scenario.release_messages(held)
+    assert set(map(scenario.wait_for_status, writes)) == {Status.COMMITTED}
+
+    timelines = [describe_transaction(scenario, each) for each in writes]
+    attempt_ids = [each.transaction_id.partition(".")[0] for each in timelines]
+    assert {each[0] for each in attempt_ids} == {"c"}
+    assert set(attempt_ids[::2]) & set(attempt_ids[1::2])
+    assert ["".join(sorted(list_names(each))) for each in timelines] == ["abcdef", "abcde"] * 4
+    assert {each.slowest_member for each in timelines} == {"d"}
 
 
 def test_pending_write_reports_its_outcome_under_the_same_id():

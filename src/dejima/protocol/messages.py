@@ -192,7 +192,7 @@ class Vote(_Message, tag=2):
     retry_limit: int = 0
     """That of the sender's `Header`."""
     steps: tuple[int, ...] = ()
-    """Of transferred writes, those that the sender takes part in."""
+    """Of a batch with transferred or delegated writes, those that the sender takes part in."""
     last_withheld_step: int = 0
     """Of a `WAITING` vote, the highest index of a step with changes that the sender withholds or defers."""
     needs_floors: bool = False
@@ -224,7 +224,7 @@ class Finished(_Message, tag=5):
     steps: tuple[int, ...] = ()
     """If not empty, it committed, and only these steps are known to be applied everywhere."""
     replies: dict[int, MemberReplies] | None = None
-    """By transferred write of the receiver that this reports, the replies of the members that it reached."""
+    """By transferred or delegated write of the receiver, the replies of the members that it reached."""
 
 
 class Rejected(_Message, tag=38):

@@ -616,7 +616,10 @@ class Coordinator:
         origins = [peer for peer, vote in attempt.votes.items() if vote.has_clients]
         self._delivery.deliver_commit(attempt_id, record, origins)
         attempt.replies.decision_time = self._clock.now
-        self._delivery.unconfirmed[attempt_id[1]].replies = attempt.replies
+        committed, batch = self._delivery.unconfirmed[attempt_id[1]], attempt.participation.header.batch
+        committed.replies = attempt.replies
+        if batch is not None and batch.host and batch.tickets:
+            committed.select_replies = attempt.select_delegated_replies
         attempt.policy.handle_commit(attempt)
 
     def _list_awaited_peers(self, attempt: CoordinatorState) -> Iterator[str]:

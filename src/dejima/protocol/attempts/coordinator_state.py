@@ -1,5 +1,6 @@
 """The state of one attempt at its coordinator, its legal transitions, and the reasons for an abort."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Protocol
@@ -249,6 +250,18 @@ class CoordinatorState:
                 if index not in refusals or refusals[index].code != AMENDMENT_PENDING:
                     refusals[index] = refusal
         return refusals
+
+    def select_replies(self, steps: Iterable[int]) -> dict[int, MemberReplies]:
+        """An origin must not learn which members the other writes of the batch have reached (P6)."""
+        step_sets = [(peer, set(vote.steps)) for peer, vote in self.votes.items()]
+        members = {index: tuple([peer for peer, each in step_sets if index in each]) for index in steps}
+        replies = {names: self.replies.select_members(names) for names in set(members.values())}
+        return {index: replies[names] for index, names in members.items()}
+
+    def select_delegated_replies(self, origin: str) -> dict[int, MemberReplies]:
+        batch = self.participation.header.batch
+        assert batch is not None
+        return self.select_replies(index for index, (_, path) in batch.tickets.items() if path[0] == origin)
 
     def validate_state(self) -> None:
         participation, is_private = self.participation, self.phase is CoordinatorPhase.PRIVATE

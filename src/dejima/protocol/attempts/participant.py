@@ -237,7 +237,7 @@ class Participant:
             vote.proposal = self._attempts.get_min_proposal(participation)
         vote.clock = self._order.read_clock()
         vote.needs_floors = self.is_sequencer_busy or self.is_busy()
-        if header.batch is not None and header.batch.is_transferred:
+        if header.batch is not None and (header.batch.is_transferred or header.batch.tickets):
             vote.steps = tuple(participation.execution.results)
         elif header.batch is not None and not header.batch.host:
             vote.step_mask = sum([1 << index for index in participation.execution.results])

@@ -17,7 +17,7 @@ from itertools import chain, takewhile
 from random import Random
 
 from dejima.engine.amendments.versions import EARLY_ROUND
-from dejima.model.transactions import MemberReplies, Refusal, Status
+from dejima.model.transactions import Refusal, Status
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.coordinator_state import (
     AbortReason,
@@ -212,7 +212,7 @@ class RangeQueue(BatchPolicy):
                     scheduler.attempts.discard_attempt(write.ticket)
         committed = scheduler.delivery.unconfirmed[number]
         committed.on_confirm = partial(self._acknowledge_steps, attempt, steps_by_origin, committed.origins)
-        committed.select_replies = lambda origin: _select_replies(attempt, steps_by_origin.get(origin, ()))
+        committed.select_replies = lambda origin: attempt.select_replies(steps_by_origin.get(origin, ()))
 
     def handle_abort(self, attempt: CoordinatorState, reason: AbortReason) -> None:
         later = list(takewhile(lambda other: other is not attempt, reversed(self.batches)))
@@ -352,21 +352,12 @@ class RangeQueue(BatchPolicy):
             if open_steps.isdisjoint(steps):
                 del steps_by_origin[origin]
                 uninformed_origins.remove(origin)
-                self._scheduler.outbox.send(origin, Finished(number, (), _select_replies(attempt, steps)))
+                self._scheduler.outbox.send(origin, Finished(number, (), attempt.select_replies(steps)))
             elif complete_steps := _exclude(steps, open_steps):
                 steps_by_origin[origin] = list(_exclude(steps, complete_steps))
                 self._scheduler.outbox.send(
-                    origin, Finished(number, complete_steps, _select_replies(attempt, complete_steps))
+                    origin, Finished(number, complete_steps, attempt.select_replies(complete_steps))
                 )
-
-
-def _select_replies(attempt: CoordinatorState, steps: Iterable[int]) -> dict[int, MemberReplies]:
-    """An origin must not learn which members the other writes of the batch have reached (P6)."""
-    votes = attempt.votes.items()
-    return {
-        index: attempt.replies.select_members([peer for peer, vote in votes if index in vote.steps])
-        for index in steps
-    }
 
 
 def _may_substitute(write: _Write) -> bool:
