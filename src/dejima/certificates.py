@@ -4,6 +4,7 @@ Keys are ECDSA P-256: generating one takes microseconds, and every TLS client ac
 """
 
 import ipaddress
+import secrets
 from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
@@ -48,6 +49,7 @@ def create_authority(alliance_name: str, validity_days: int = 3650) -> Credentia
         [
             x509.NameAttribute(NameOID.ORGANIZATION_NAME, alliance_name),
             x509.NameAttribute(NameOID.COMMON_NAME, "Dejima alliance authority"),
+            x509.NameAttribute(NameOID.SERIAL_NUMBER, secrets.token_hex(8)),  # Tells it from its successor.
         ]
     )
     key_usage = x509.KeyUsage(
@@ -68,6 +70,30 @@ def create_authority(alliance_name: str, validity_days: int = 3650) -> Credentia
         .sign(key, hashes.SHA256())
     )
     return Credentials(certificate.public_bytes(serialization.Encoding.PEM), private_key)
+
+
+def select_authority(authority_certificates: bytes, private_key: bytes) -> Credentials:
+    """Return `private_key` with its own certificate. During a rotation there are several."""
+    public_key = _load_private_key(private_key).public_key()
+    for certificate in _load_authorities(authority_certificates):
+        if certificate.public_key() == public_key:
+            return Credentials(certificate.public_bytes(serialization.Encoding.PEM), private_key)
+    raise CertificateError("the authority's private key does not match its certificate")
+
+
+def _load_authorities(authority_certificates: bytes) -> list[x509.Certificate]:
+    try:
+        return x509.load_pem_x509_certificates(authority_certificates)
+    except ValueError:
+        raise CertificateError("the authority's file has no PEM certificate") from None
+
+
+def is_issued_by(certificate: x509.Certificate, authority_certificates: bytes) -> bool:
+    for authority in _load_authorities(authority_certificates):
+        with suppress(ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm):
+            certificate.verify_directly_issued_by(authority)
+            return True
+    return False
 
 
 def create_signing_request(node_name: str, private_key: bytes) -> bytes:
@@ -97,12 +123,7 @@ def sign_request(
     peer's client ports. Raising a node's `generation` in alliance.toml revokes its earlier certificates.
     """
     key = _load_private_key(authority.private_key)
-    try:
-        issuer = x509.load_pem_x509_certificate(authority.certificate)
-    except ValueError as error:
-        raise CertificateError("the authority's certificate is not a PEM certificate") from error
-    if issuer.public_key() != key.public_key():
-        raise CertificateError("the authority's private key does not match its certificate")
+    issuer = x509.load_pem_x509_certificate(select_authority(*authority).certificate)
 
     subject = _create_subject(get_requested_name(signing_request))
     if generation > 1:
@@ -150,21 +171,14 @@ class NodeCertificate:
 
     def __init__(self, certificate: bytes, authority_certificates: bytes) -> None:
         try:
-            authorities = x509.load_pem_x509_certificates(authority_certificates)
-        except ValueError:
-            raise CertificateError("the authority's file has no PEM certificate") from None
-        try:
             loaded = x509.load_pem_x509_certificate(certificate)
             [name] = loaded.subject.get_attributes_for_oid(NameOID.COMMON_NAME)
             self.name, self.expiry_time = str(name.value), loaded.not_valid_after_utc
             self._key = loaded.public_key()
         except (ValueError, UnsupportedAlgorithm, x509.InvalidVersion):
             raise CertificateError("the signer's certificate is malformed") from None
-        for authority in authorities:
-            with suppress(ValueError, TypeError, InvalidSignature, UnsupportedAlgorithm):
-                loaded.verify_directly_issued_by(authority)
-                return
-        raise CertificateError(f"the certificate of {self.name!r} was not issued by this authority")
+        if not is_issued_by(loaded, authority_certificates):
+            raise CertificateError(f"the certificate of {self.name!r} was not issued by this authority")
 
     def has_signed(self, content: bytes, signature: bytes) -> bool:
         return _is_signature_valid(self._key, content, signature)
@@ -210,8 +224,8 @@ def get_expiry_time(certificate_pem: bytes) -> float:
     return x509.load_pem_x509_certificate(certificate_pem).not_valid_after_utc.timestamp()
 
 
-def get_issuer(certificate: bytes) -> x509.Name:
-    return x509.load_pem_x509_certificate(certificate).issuer
+def list_issuers(certificates: bytes) -> list[x509.Name]:
+    return [certificate.issuer for certificate in x509.load_pem_x509_certificates(certificates)]
 
 
 def _create_builder(

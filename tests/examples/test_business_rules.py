@@ -1,11 +1,8 @@
 """Runs the recipes of docs/business-rules.md as they are written, on a real cluster of each database."""
 
 import json
-import re
 import shlex
-from collections import defaultdict
 from datetime import UTC, datetime, timedelta
-from pathlib import Path
 
 import psycopg
 import pytest
@@ -13,22 +10,15 @@ import pytest
 from dejima.client import Client
 from dejima.tools.cluster import start_cluster, stop_cluster
 from tests.support.clusters import RunningCluster, run_command
+from tests.support.manual import collect_files, list_snippets, read_page, run_session
 
-PAGE = (Path(__file__).parents[2] / "docs/business-rules.md").read_text(encoding="utf-8")
-FILE_PATTERN = re.compile(r"```\w+\n(?:#|--) (\S+)(?: of (.+?))?(?: on (\w+))?\n((?s:.*?))```")
-
-
-def list_snippets(language):
-    return re.findall(rf"```{language}\n(.*?)```", PAGE, re.DOTALL)
+PAGE = read_page("business-rules.md")
 
 
 @pytest.fixture(params=["SQLite", "PostgreSQL"])
 def cluster(request, tmp_path):
-    texts = defaultdict(str)
-    for name, members, database, text in FILE_PATTERN.findall(PAGE):
-        for member in members.split(", ") if database in ("", request.param) else ():
-            texts[tmp_path / (f"peers/{member}/{name}" if member else name)] += text
-    for path, text in texts.items():
+    for name, text in collect_files(PAGE, request.param).items():
+        path = tmp_path / name
         path.parent.mkdir(parents=True, exist_ok=True)
         uses_server = (path.name, request.param) == ("peer.toml", "PostgreSQL")
         path.write_text('database = "postgresql"\n' * uses_server + text)
@@ -41,17 +31,9 @@ def cluster(request, tmp_path):
 
 
 def test_sessions_have_the_documented_output(cluster):
-    expected_lines, lines, outcomes = "".join(list_snippets("console")).splitlines(), [], []
-    for member, sql in (line.split("> ", 1) for line in expected_lines if "> " in line):
-        lines.append(f"{member}> {sql}")
-        if sql.startswith("SELECT"):
-            lines += ["|".join(map(str, row)) for row in cluster.query_rows(member, sql)]
-        else:
-            outcomes.append(outcome := cluster.submit_transaction(member, sql))
-            lines += [f"{outcome['status']}: {outcome['error']['message']}"] if "error" in outcome else []
-    assert lines == expected_lines
-    assert outcomes[0]["amendments"] == json.loads(list_snippets("json")[0])["amendments"]
-    arguments = shlex.split(list_snippets("sh")[0])[3:]
+    outcomes = run_session(cluster, "".join(list_snippets(PAGE, "console")))
+    assert outcomes[0]["amendments"] == json.loads(list_snippets(PAGE, "json")[0])["amendments"]
+    arguments = shlex.split(list_snippets(PAGE, "sh")[0])[3:]
     assert (
         "amended in ride(3): fare, vehicle_id" in run_command("explain", cluster.directory, *arguments).stdout
     )

@@ -113,9 +113,7 @@ def run_fleet_join(start_alliance, template_directory, parameters):
     alliance.get_share(fleet.name, TARIFF_GROUP)["replace_rows"] = True
     with submit_continuously(cluster, [app.name], TARIFF_UPDATE) as statuses:
         cluster.provision_node(fleet.name)
-        invoke_command(
-            "alliance", "publish", cluster.authority_directory, "--key-file", cluster.authority_key_file
-        )
+        cluster.publish_alliance()
         cluster.start_node(fleet.name, wait=False)
         for name in editors:
             alliance.peers[name]["shares"] = extended.peers[name]["shares"]
@@ -162,9 +160,7 @@ def test_promoted_standby_keeps_a_joiner_that_its_files_lack(start_alliance):
     cluster.alliance.peers["c"]["shares"].append({"group": "ab", "table": "item", "view": ITEM_VIEW})
     cluster.alliance.document["groups"]["ab"]["members"].append("c")
     cluster.provision_node("c")
-    invoke_command(
-        "alliance", "publish", cluster.authority_directory, "--key-file", cluster.authority_key_file
-    )
+    cluster.publish_alliance()
     cluster.start_node("c")
     wait_until(lambda: [each["role"] for each in cluster.get_status("a")["replicas"]].count("in_sync") == 2)
 

@@ -150,6 +150,12 @@ class DeployedAlliance(RunningCluster):
         invoke_command("certificate", "sign", self.authority_directory, name, request_file, *options)
         invoke_command("certificate", "install", directory, name, certificate_file)
 
+    def publish_alliance(self):
+        """Publish the alliance.toml that `write_configuration` has last written, and return the output."""
+        return invoke_command(
+            "alliance", "publish", self.authority_directory, "--key-file", self.authority_key_file
+        )
+
     def run_peer_command(self, command, name, *arguments):
         """Run `dejima peer COMMAND` in the directory of peer `name`, and return the completed process."""
         return run_command("peer", command, self.directory / name, name, *arguments)

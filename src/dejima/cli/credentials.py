@@ -14,12 +14,27 @@ token_app = typer.Typer(no_args_is_help=True, help="Manage the client tokens of 
 
 
 @certificate_app.command("authority")
-def create_authority(directory: AllianceDirectory, key_file: KeyFile) -> None:
-    """Create the alliance's certificate authority, once."""
+def create_authority(
+    directory: AllianceDirectory,
+    key_file: KeyFile,
+    rotate: Annotated[
+        bool, typer.Option("--rotate", help="Add a successor to the existing authority.")
+    ] = False,
+) -> None:
+    """Create the alliance's certificate authority."""
     from dejima.tools import credentials
 
-    authority_file = credentials.create_authority(directory, key_file)
+    authority_file = credentials.create_authority(directory, key_file, is_rotation=rotate)
     typer.echo(f"Wrote {authority_file}. Give it to every member, together with alliance.toml.")
+
+
+@certificate_app.command("retire")
+def retire_authorities(directory: AllianceDirectory, key_file: KeyFile) -> None:
+    """End a rotation: remove every authority except that of the key file."""
+    from dejima.tools import credentials
+
+    authority_file = credentials.retire_authorities(directory, key_file)
+    typer.echo(f"Wrote {authority_file}. Give it to every member, once all nodes have new certificates.")
 
 
 @certificate_app.command("request")

@@ -11,6 +11,9 @@ from dejima.cli.arguments import AllianceDirectory, DataDirectory, NodeName
 ListenAddress = Annotated[
     str | None, typer.Option(help="The host:port to listen on, if it is not the node's public address.")
 ]
+MonitoringAddress = Annotated[
+    str | None, typer.Option(help="Serve /health and /metrics on this host:port, without TLS or a token.")
+]
 
 peer_app = typer.Typer(no_args_is_help=True, help="Operate one member's peer.")
 witness_app = typer.Typer(no_args_is_help=True, help="Operate one witness.")
@@ -42,9 +45,10 @@ def run_witness(
     name: NodeName,
     listen: ListenAddress = None,
     data_directory: DataDirectory = None,
+    http_address: MonitoringAddress = None,
 ) -> None:
     """Run a witness. SIGHUP reloads its files."""
-    _run_node("witness", directory, name, listen, data_directory)
+    _run_node("witness", directory, name, listen, data_directory, monitoring_address=http_address)
 
 
 @mirror_app.command("run")
@@ -53,9 +57,10 @@ def run_mirror(
     name: NodeName,
     listen: ListenAddress = None,
     data_directory: DataDirectory = None,
+    http_address: MonitoringAddress = None,
 ) -> None:
     """Run the mirror process of peer NAME. SIGHUP reloads its certificates."""
-    _run_node("mirror", directory, name, listen, data_directory)
+    _run_node("mirror", directory, name, listen, data_directory, monitoring_address=http_address)
 
 
 def _run_node(
@@ -65,8 +70,9 @@ def _run_node(
     listen: str | None,
     data_directory: Path | None,
     replica_index: int = 0,
+    monitoring_address: str | None = None,
 ) -> None:
     from dejima.tools.deployed_node import execute_node
     from dejima.tools.deployment import Deployment
 
-    execute_node(role, Deployment(directory, name, listen, data_directory, replica_index))
+    execute_node(role, Deployment(directory, name, listen, data_directory, replica_index, monitoring_address))

@@ -23,11 +23,13 @@ class NodeLaunch(Struct, frozen=True, kw_only=True, tag=True):
 
 
 class WitnessLaunch(NodeLaunch, frozen=True, kw_only=True):
-    pass
+    monitoring_address: str | None = None
+    """Serves `/health` and `/metrics`."""
 
 
 class MirrorLaunch(NodeLaunch, frozen=True, kw_only=True):
     peer: PeerConfig
+    monitoring_address: str | None = None
 
 
 class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):

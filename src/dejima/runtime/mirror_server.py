@@ -50,6 +50,9 @@ class MirrorServer:
     def create_connection(self) -> Connection:
         return Connection(self, self._identity, MIRROR_GREETING, self._identity.name)
 
+    def is_connected(self) -> bool:
+        return self._connection is not None
+
     def close_connection(self) -> None:
         if self._connection is not None:
             self._connection.abort()

@@ -25,14 +25,15 @@ class Certificate(NamedTuple):
     generation: int
     expiry_time: float
     """Of the certificate or of its authority, whichever is earlier."""
-    authorities: frozenset[bytes]
-    """Those that this side trusted at the handshake."""
+    issuers: frozenset[bytes]
+    """The authorities with its issuer's name that this side trusted at the handshake."""
 
 
 class TlsContexts(NamedTuple):
     server: ssl.SSLContext
     client: ssl.SSLContext
     own_certificate: Certificate
+    authorities: frozenset[bytes]
 
 
 class TlsIdentity:
@@ -82,7 +83,7 @@ class TlsIdentity:
             raise ProtocolViolationError(f"the certificate of {name!r} has the revoked {generation=}")
         if certificate.expiry_time <= time.time():
             raise ProtocolViolationError(f"the certificate of {name!r} has expired")
-        if not certificate.authorities <= self.contexts.own_certificate.authorities:
+        if not certificate.issuers <= self.contexts.authorities:
             raise ProtocolViolationError(f"an authority was removed after the handshake with {name!r}")
         self.check_generation(generation)
 
@@ -111,7 +112,7 @@ def load_contexts(
     if _is_revoked(certificate, alliance):
         cause = f"alliance.toml has revoked generation={certificate.generation}"
         raise ConfigurationError(certificate_file, "certificate", cause, fix)
-    return TlsContexts(server, client, certificate)
+    return TlsContexts(server, client, certificate, frozenset(client.get_ca_certs(binary_form=True)))
 
 
 def read_certificate(connection: ssl.SSLObject | ssl.SSLSocket) -> Certificate:
@@ -121,12 +122,17 @@ def read_certificate(connection: ssl.SSLObject | ssl.SSLSocket) -> Certificate:
     names = [value for key, value in subject if key == "commonName"]
     generations = [int(value) for key, value in subject if key == "generationQualifier" and value.isdecimal()]
     expiry_time = _get_expiry_time(fields)
-    issuers = [entry for entry in connection.context.get_ca_certs() if entry["subject"] == fields["issuer"]]
+    context = connection.context
+    authorities = dict(zip(context.get_ca_certs(binary_form=True), context.get_ca_certs(), strict=True))
+    # Names match in a canonical form. If none is literally equal, any of the authorities may be the issuer.
+    issuers = {
+        key: entry for key, entry in authorities.items() if entry["subject"] == fields["issuer"]
+    } or authorities
     return Certificate(
         names[0] if len(names) == 1 else "",
         max(generations, default=1),
-        min(expiry_time, max(map(_get_expiry_time, issuers), default=expiry_time)),
-        frozenset(connection.context.get_ca_certs(binary_form=True)),
+        min(expiry_time, max(map(_get_expiry_time, issuers.values()), default=expiry_time)),
+        frozenset(issuers),
     )
 
 

@@ -36,3 +36,11 @@ async def start_mirror(process: NodeProcess, launch: MirrorLaunch) -> None:
     process.resources.callback(server.close_connection)
     listener = await start_listener(server.create_connection, launch.listen_address)
     process.resources.callback(listener.close)
+    if launch.monitoring_address:
+        from dejima.server.monitoring_port import start_monitoring_port
+
+        start_monitoring_port(
+            process,
+            launch.monitoring_address,
+            lambda: [("mirror_connected", "Whether its peer is connected.", server.is_connected())],
+        )

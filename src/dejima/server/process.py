@@ -173,7 +173,7 @@ class NodeProcess:
                 self._client_expiry_time = get_expiry_time(self.credentials["client_certificate_file"])
 
     def _check_certificate_expiry(self) -> None:
-        """Witnesses and mirrors have no status or metrics, so every node also logs this."""
+        """The metrics of witnesses and mirrors are optional, so every node also logs this."""
         if (remaining_seconds := self.get_certificate_expiry_time() - time.time()) < EXPIRY_NOTICE_SECONDS:
             logger.warning("certificate_expires_soon", extra={"remaining_seconds": round(remaining_seconds)})
         asyncio.get_running_loop().call_later(EXPIRY_CHECK_SECONDS, self._check_certificate_expiry)

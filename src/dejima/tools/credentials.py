@@ -49,17 +49,39 @@ def is_deployment(directory: Path) -> bool:
     return (directory / AUTHORITY_FILE_NAME).exists()
 
 
-def create_authority(directory: Path, key_file: Path) -> Path:
-    """Write the alliance's signing key to `key_file`, and return the file of its public certificate."""
+def create_authority(directory: Path, key_file: Path, *, is_rotation: bool = False) -> Path:
+    """Write the alliance's signing key to `key_file`, and return the file of its public certificate.
+
+    With `is_rotation`, that file keeps the earlier authorities too.
+    """
     from dejima import certificates
 
     authority = certificates.create_authority(load_alliance(directory).name)
     authority_file = directory / AUTHORITY_FILE_NAME
-    for file in (authority_file, key_file):
+    for file in (key_file,) if is_rotation else (authority_file, key_file):
         if file.exists():
-            raise DejimaError(f"{file} exists; replacing the authority would invalidate every certificate")
+            raise DejimaError(
+                f"{file} exists; replacing the authority would invalidate every certificate. "
+                "To add its successor, pass --rotate and a new --key-file"
+            )
+    earlier_lines = read_text(authority_file).splitlines() if is_rotation else []
     write_private_file(key_file, authority.private_key)
-    write_private_file(authority_file, authority.certificate)
+    return _write_authorities(directory, "\n".join([*earlier_lines, authority.certificate.decode()]).encode())
+
+
+def retire_authorities(directory: Path, key_file: Path) -> Path:
+    """Keep only the authority of `key_file` in the file that is returned."""
+    from dejima import certificates
+
+    check_file_mode(key_file)
+    authorities = (directory / AUTHORITY_FILE_NAME).read_bytes()
+    return _write_authorities(
+        directory, certificates.select_authority(authorities, key_file.read_bytes()).certificate
+    )
+
+
+def _write_authorities(directory: Path, authority_certificates: bytes) -> Path:
+    write_private_file(authority_file := directory / AUTHORITY_FILE_NAME, authority_certificates)
     authority_file.chmod(0o644)
     return authority_file
 
@@ -103,8 +125,8 @@ def sign_request(
 def install_certificate(directory: Path, name: str, certificate_file: Path) -> Path:
     """Make the outstanding request's key and `certificate_file` the credentials of node `name`."""
     from cryptography import x509
-    from cryptography.exceptions import InvalidSignature
 
+    from dejima.certificates import is_issued_by
     from dejima.runtime.tls import load_contexts
 
     alliance = load_alliance(directory)
@@ -114,13 +136,10 @@ def install_certificate(directory: Path, name: str, certificate_file: Path) -> P
     content = certificate_file.read_bytes()
     try:
         certificate = x509.load_pem_x509_certificate(content)
-        certificate.verify_directly_issued_by(
-            x509.load_pem_x509_certificate(node.authority_file.read_bytes())
-        )
-    except (ValueError, InvalidSignature) as error:
-        raise DejimaError(
-            f"{certificate_file} is not a certificate issued by {node.authority_file}"
-        ) from error
+    except ValueError:
+        certificate = None
+    if certificate is None or not is_issued_by(certificate, node.authority_file.read_bytes()):
+        raise DejimaError(f"{certificate_file} is not a certificate issued by {node.authority_file}")
     request = x509.load_pem_x509_csr(node.request_file.read_bytes())
     if certificate.public_key() != request.public_key() or not {*request.subject} <= {*certificate.subject}:
         raise DejimaError(f"{certificate_file} was not issued for the request {node.request_file}")

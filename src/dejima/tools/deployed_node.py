@@ -30,18 +30,32 @@ def execute_node(role: str, deployment: Deployment) -> None:
         deployment.listen_address,
         deployment.data_directory,
         deployment.replica_index,
+        deployment.monitoring_address,
     )
     arguments = [str(field or "") for field in fields]
     os.execv(sys.executable, [sys.executable, "-P", "-m", __name__, role, *arguments])
 
 
 def _run_node(
-    role: str, directory: str, name: str, listen_address: str, data_directory: str, replica_index: str
+    role: str,
+    directory: str,
+    name: str,
+    listen_address: str,
+    data_directory: str,
+    replica_index: str,
+    monitoring_address: str,
 ) -> None:
     from dejima.server.main import run_node
 
     data_path = Path(data_directory) if data_directory else None
-    deployment = Deployment(Path(directory), name, listen_address or None, data_path, int(replica_index or 0))
+    deployment = Deployment(
+        Path(directory),
+        name,
+        listen_address or None,
+        data_path,
+        int(replica_index or 0),
+        monitoring_address or None,
+    )
     run_node(partial(_LAUNCH_FACTORIES[role], deployment))
 
 

@@ -26,6 +26,7 @@ class Deployment:
     listen_address: str | None = None
     data_directory: Path | None = None
     replica_index: int = 0
+    monitoring_address: str | None = None
 
     def create_witness_launch(self) -> WitnessLaunch:
         alliance = load_alliance(self.directory)
@@ -33,7 +34,7 @@ class Deployment:
             raise DejimaError(
                 f"the alliance has no witness {self.name!r}; {suggest_name(self.name, witnesses)}"
             )
-        return WitnessLaunch(**self._create_node_fields(alliance))
+        return WitnessLaunch(monitoring_address=self.monitoring_address, **self._create_node_fields(alliance))
 
     def create_mirror_launch(self) -> MirrorLaunch:
         alliance = load_alliance(self.directory)
@@ -45,7 +46,11 @@ class Deployment:
                 "the peer has no mirror process",
                 'set mirror = "host:port" of this process',
             )
-        return MirrorLaunch(peer=peer, **self._create_node_fields(alliance, peer.mirror, "mirror"))
+        return MirrorLaunch(
+            peer=peer,
+            monitoring_address=self.monitoring_address,
+            **self._create_node_fields(alliance, peer.mirror, "mirror"),
+        )
 
     def create_peer_launch(self) -> PeerLaunch:
         alliance = load_alliance(self.directory)
@@ -131,8 +136,9 @@ class Deployment:
         }
 
     def _check_addresses(self, alliance: Alliance) -> None:
-        if self.listen_address is not None and split_address(self.listen_address) is None:
-            raise DejimaError(f"--listen {self.listen_address} is not host:port, such as 0.0.0.0:7400")
+        for option, address in ("--listen", self.listen_address), ("--http-address", self.monitoring_address):
+            if address is not None and split_address(address) is None:
+                raise DejimaError(f"{option} {address} is not host:port, such as 0.0.0.0:7400")
         check_addresses(self.directory, alliance)
 
 

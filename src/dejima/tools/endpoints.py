@@ -78,11 +78,13 @@ def _create_endpoint(launch: PeerLaunch, needs_write_access: bool) -> Endpoint:
     token = tokens[-1 if needs_write_access else 0]
     if not launch.client_certificate_file:
         return Endpoint(f"http://{address}", token, launch.authority_file)
-    from dejima.certificates import get_issuer, list_hosts
+    from dejima.certificates import list_hosts, list_issuers
 
     try:
         certificate = Path(launch.client_certificate_file).read_bytes()
-        is_from_alliance = get_issuer(certificate) == get_issuer(Path(launch.authority_file).read_bytes())
+        is_from_alliance = list_issuers(certificate)[0] in list_issuers(
+            Path(launch.authority_file).read_bytes()
+        )
     except (OSError, ValueError) as error:
         raise ClusterError(f"cannot read the certificate {launch.client_certificate_file}: {error}") from None
     server_name = next((name.replace("*", "peer") for name in list_hosts(certificate)), None)
