@@ -14,11 +14,11 @@ from dejima.backends.postgresql.errors import STORED_KEY_MESSAGE
 from dejima.sql.text import quote_name, quote_text
 
 KEY_FUNCTION_NAME = f"{OWN_SCHEMA}.dejima_skip_stored_keys"
-KEY_FUNCTION_HEADER = (
-    f"{KEY_FUNCTION_NAME}() RETURNS trigger STABLE SECURITY DEFINER "
-    "SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off"
-)
+_HEADER = f"{KEY_FUNCTION_NAME}() RETURNS trigger STABLE"
 """A STABLE function does not see the rows that its calling statement has inserted."""
+_SEARCH_OPTIONS = (
+    "SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off"
+)
 _SCAN_COUNT_PREFIX = "dejima.key_scan_count_"
 KEY_SCAN_COUNT_SQL = f"coalesce(nullif(current_setting('{_SCAN_COUNT_PREFIX}' || {{}}, true), '')::bigint, 0)"
 """The function's index scans in this transaction, for the table whose OID is the field."""
@@ -49,14 +49,17 @@ def list_generated_keys(table: StoredTable) -> Iterator[tuple[Any, list[list[Any
             yield column, own_keys
 
 
-def build_key_function_body(shared_tables: Iterable[StoredTable]) -> str:
-    """The function runs before each INSERT and each of its rows. Its argument is the name of the table."""
+def build_key_function(shared_tables: Iterable[StoredTable]) -> tuple[str, str]:
+    """Return the header and the body. It runs before each INSERT and each of its rows, with the table's name.
+
+    Private tables call it too, so it has no options unless a shared table needs them.
+    """
     blocks = "".join(
         f"IF TG_ARGV[0] = {quote_text(table.name)} THEN {_build_column_block(table, *each)}; END IF;\n"
         for table in shared_tables
         for each in list_generated_keys(table)
     )
-    return f"BEGIN {blocks} RETURN NEW; END"
+    return f"{_HEADER} {_SEARCH_OPTIONS}" if blocks else _HEADER, f"BEGIN {blocks} RETURN NEW; END"
 
 
 def _build_lookup(table: StoredTable, generated_column: Any, key: list[Any]) -> str:

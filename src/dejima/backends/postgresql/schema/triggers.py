@@ -21,9 +21,8 @@ from dejima.backends.postgresql.catalog.schema import MemberSchema
 from dejima.backends.postgresql.catalog.tables import StoredTable
 from dejima.backends.postgresql.connection import Session
 from dejima.backends.postgresql.schema.stored_keys import (
-    KEY_FUNCTION_HEADER,
     KEY_FUNCTION_NAME,
-    build_key_function_body,
+    build_key_function,
     list_generated_keys,
 )
 from dejima.errors import DejimaError
@@ -256,7 +255,10 @@ def _check_encoding(session: Session, schema: MemberSchema) -> None:
 
 
 def _build_hiding_check(schema: MemberSchema) -> str:
-    """Return PL/pgSQL that refuses a write to table `name` while its triggers would use a temporary table."""
+    """Return PL/pgSQL that refuses a write to table `name` while its triggers would use a temporary table.
+
+    It first tests for a temporary schema, because each failed lookup sends the client a debug message.
+    """
     cases = [
         f"WHEN {quote_text(table)} THEN coalesce("
         + ", ".join(f"to_regclass({quote_text('pg_temp.' + quote_name(each))})" for each in names)
@@ -265,10 +267,10 @@ def _build_hiding_check(schema: MemberSchema) -> str:
         if names
     ]
     hiding_relation = f"(CASE name {' '.join(cases)} END)"
-    check = f""" IF {hiding_relation} IS NOT NULL THEN
+    check = f""" IF pg_my_temp_schema() <> 0 THEN IF {hiding_relation} IS NOT NULL THEN
         RAISE 'the temporary relation % hides a table from a trigger of table %', {hiding_relation}, name
         USING ERRCODE = 'insufficient_privilege', HINT = 'Give it another name. Or name the schema in the '
-            'function, or end its search_path with pg_temp.'; END IF;"""
+            'function, or end its search_path with pg_temp.'; END IF; END IF;"""
     return check if cases else ""
 
 
@@ -289,15 +291,16 @@ def create_functions(session: Session, schema: MemberSchema, peer: str) -> None:
     )
     columns = (column for table in schema.tables.values() for column in table.columns.values())
     sequence_oids = {column.sequence_name: column.sequence_oid for column in columns if column.sequence_name}
+    key_header, key_body = build_key_function(
+        table for name, table in schema.tables.items() if name in schema.shared_names
+    )
     bodies = {
-        KEY_FUNCTION_HEADER: build_key_function_body(
-            table for name, table in schema.tables.items() if name in schema.shared_names
-        ),
+        key_header: key_body,
         f"{_REFUSE_FUNCTION} RETURNS trigger": f"DECLARE name text := TG_TABLE_NAME; BEGIN {refuse}; END",
         f"""{OWN_SCHEMA}.dejima_capture_row(name text, event text, relation oid, location tid, writer xid,
             first_image anyelement, second_image anycompatible) RETURNS boolean {utf8_settings}""": f"""BEGIN
             IF {_IS_CAPTURING} THEN{row_checks}
-                RAISE INFO USING ERRCODE = '{ROW_NOTICE.decode()}', TABLE = name,
+                RAISE INFO SQLSTATE '{ROW_NOTICE.decode()}' USING TABLE = name,
                     MESSAGE = concat(event, first_image, second_image),
                     DETAIL = concat(event, relation, location, writer);
                 RETURN true;
