@@ -34,6 +34,14 @@ _CALL_START_RESPONSE = b"".join(map(build_message, (b"3", b"3", b"1", b"2", b"3"
 _CALL_END_PATTERN = rb"C\0\0\0.[^\0]+\x00" + CLOSE_COMPLETE
 CALL_RESPONSE_PATTERN = re.compile(b"(?:%b|%b)+" % (_CALL_START_RESPONSE, _CALL_END_PATTERN), re.DOTALL)
 """Matches a run of the responses that precede and follow the rows of calls. No client's command has one."""
+_SHORT_BODY_PATTERN = rb"\0\0\0(?:%b)" % b"|".join(
+    rb"\x%02x.{%d}" % (size, size - 4) for size in range(4, 256)
+)
+RESULT_PATTERN = re.compile(b"(?:[2DTn]%b)*+(C%b)?" % (_SHORT_BODY_PATTERN, _SHORT_BODY_PATTERN), re.DOTALL)
+"""Matches the messages of a statement's result while each is under 256 bytes. Group 1 is CommandComplete."""
+_PLAIN_CALL_END = b"".join(
+    [b"\0", COUNT.pack(0), build_message(b"B", 2 * _CALL_NAME + 3 * COUNT.pack(0)), _END_CALL]
+)
 _FIELD_PATTERN = re.compile(rb"([^\0])([^\0]*)")
 
 
@@ -55,6 +63,12 @@ def build_call(
     parse = _CALL_NAME + sql + b"\0" + types
     describe = build_message(b"D", b"P" + _CALL_NAME) if describes else b""
     return _START_CALL + build_message(b"P", parse) + build_message(b"B", bind) + describe + _END_CALL
+
+
+def build_plain_call(sql: bytes) -> bytes:
+    """Return the same as `build_call(sql)`, in a quarter of the time."""
+    length = LENGTH.size + len(_CALL_NAME) + len(sql) + 1 + COUNT.size
+    return b"".join([_START_CALL, b"P", LENGTH.pack(length), _CALL_NAME, sql, _PLAIN_CALL_END])
 
 
 def nest_statement(call: bytes, sql: bytes) -> bytes:

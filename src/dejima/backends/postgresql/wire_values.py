@@ -95,14 +95,6 @@ class ValueDecoder:
         self._enum_oids = enum_oids
         self._codec = codec
 
-    def decode_arguments(self, arguments: bytes, type_oids: Sequence[int]) -> list[Any]:
-        """Return the parameter values of a Bind payload, or none if it is malformed."""
-        try:
-            formats, offset = wire.unpack_formats(arguments, 0)
-            return self.decode_values(wire.unpack_values(arguments, offset)[0], type_oids, formats)
-        except struct.error:
-            return []
-
     def decode_values(self, values: wire.RawRow, type_oids: Sequence[int], formats: list[int]) -> list[Any]:
         formats = _expand_formats(formats, len(values))
         if len(type_oids) < len(values):

@@ -99,15 +99,18 @@ class ChunkList:
 class OperationLog(Sequence[Operation]):
     """A growing sequence of operations, which it compresses once there are many."""
 
+    _packed = ChunkList(MAX_UNPACKED_COUNT // 8, max_chunk_bytes=sys.maxsize)
+    """Indexing needs chunks of equal length. All short logs share this empty list."""
+
     def __init__(self) -> None:
-        self._packed = ChunkList(MAX_UNPACKED_COUNT // 8, max_chunk_bytes=sys.maxsize)
-        """Indexing needs chunks of equal length."""
         self._tail: Operations = []
 
     def extend(self, operations: Iterable[Operation]) -> None:
         """Raise `StepError` past `MAX_PACKED_BYTES`."""
         self._tail += operations
-        if len(self) > MAX_UNPACKED_COUNT:
+        if self._packed.row_count + len(self._tail) > MAX_UNPACKED_COUNT:
+            if not self._packed.chunks:
+                self._packed = ChunkList(self._packed.rows_per_chunk, max_chunk_bytes=sys.maxsize)
             self._packed.move_full_chunks(self._tail)
 
     def iterate_chunks(self) -> Iterator[Operations]:

@@ -88,10 +88,14 @@ class SqlConnection(ClientConnection):
         self.is_busy = True
 
     async def send_data(self, data: bytes) -> None:
+        if not self.write_response(data):
+            await self.wait_until_writable()
+
+    def write_response(self, data: bytes) -> bool:
+        """Return False if `wait_until_writable` must follow. A long pipeline must not monopolize the loop."""
         self.unanswered_byte_count = self.reserved_request_bytes = 0
         self.write_data(data)
-        if self.buffer or not self.is_writable.is_set():  # A long pipeline must not monopolize the loop.
-            await self.wait_until_writable()
+        return not self.buffer and self.is_writable.is_set()
 
     async def start_tls(self, tls_context: ssl.SSLContext) -> None:
         if self.buffer:

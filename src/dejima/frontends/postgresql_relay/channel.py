@@ -143,7 +143,8 @@ class Channel:
             # could be false too, because `output` may report a commit.
             self.backend.take_output()
             raise BackendLostError
-        await self.client.send_data(output)
+        if not self.client.write_response(output):
+            await self.client.wait_until_writable()
 
     def close_client(self) -> None:
         """End the client's connection as the server ended the backend's."""

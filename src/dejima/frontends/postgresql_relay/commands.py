@@ -1,14 +1,17 @@
 """Divides a client's messages into commands, each of which concerns one statement."""
 
+import re
 import struct
+from collections.abc import Sequence
 from contextlib import suppress
+from typing import Any
 
 from msgspec import Struct
 
 from dejima.backends.postgresql.sessions.encodings import encode_losslessly
 from dejima.backends.postgresql.sessions.guard import build_unsupported_error
 from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
-from dejima.backends.postgresql.wire_values import UNKNOWN_FORMAT
+from dejima.backends.postgresql.wire_values import UNKNOWN_FORMAT, ValueDecoder
 from dejima.frontends import limits
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.connection import SqlConnection
@@ -30,6 +33,9 @@ _BIND_COMPLETE, _NO_DATA = wire.build_message(b"2"), wire.build_message(b"n")
 _DESCRIBE_PORTAL = wire.build_message(b"D", b"P\0")
 _EMPTY_ARGUMENTS = (bytes(6), bytes(4) + wire.COUNT.pack(1) + bytes(2))
 """No parameters, and results as text."""
+_USUAL_START_PATTERN = re.compile(
+    rb"Q(.{4})([^\0]*+)\0\Z|B(.{4})\0([^\0]{0,%d})\0" % MAX_NAME_BYTES, re.DOTALL
+)
 _USUAL_ENDINGS = {
     describe + execute + wire.SYNC: (len(describe), execute)
     for describe in (b"", _DESCRIBE_PORTAL)
@@ -52,6 +58,8 @@ class Command(Struct, eq=False, gc=False):
     portal_name: bytes | None = None
     arguments: bytes | None = None
     """The payload of Bind after its names."""
+    formats_offset: int = 0
+    """Where the result formats start in `arguments`, once `unpack_parameters` has run."""
     closed_name: bytes = b""
     """The payload of Close, which is a command of its own."""
     is_simple: bool = False
@@ -67,8 +75,6 @@ class Request(Struct, gc=False):
     commands: list[Command]
     is_complete: bool
     """It ends with Sync or is a Query, so it ends an implicit transaction and gets ReadyForQuery."""
-    script: bytes = b""
-    """The whole text of its Query."""
 
 
 async def read_request(connection: SqlConnection, *, is_skipping: bool) -> Request | None:
@@ -76,13 +82,6 @@ async def read_request(connection: SqlConnection, *, is_skipping: bool) -> Reque
 
     With `is_skipping`, which follows an error, discard all messages up to Sync.
     """
-    if not connection.buffer:
-        await connection.wait_for_data()
-    if len(connection.buffer) <= MAX_INLINE_SQL_BYTES and not is_skipping:
-        command = _match_usual_request(bytes(connection.buffer))
-        if command is not None:
-            connection.buffer.clear()
-            return Request([command], True)
     commands: list[Command] = []
     has_flush, byte_count = False, 0
     while True:
@@ -114,25 +113,20 @@ async def read_request(connection: SqlConnection, *, is_skipping: bool) -> Reque
                 return Request(commands, False)
 
 
-def _match_usual_request(data: bytes) -> Command | None:
-    """Return the command if `data` is exactly one Query, or one execution of a prepared statement."""
-    end = 1 + int.from_bytes(data[1 : wire.HEADER.size])
-    text, terminator, arguments = data[wire.HEADER.size : end].partition(b"\0")
-    if not terminator:
+def take_usual_request(buffer: bytearray) -> Request | None:
+    """Empty `buffer` if it has exactly one Query, or one execution of a prepared statement."""
+    if len(buffer) > MAX_INLINE_SQL_BYTES or not (match := _USUAL_START_PATTERN.match(data := bytes(buffer))):
         return None
-    if data[0] == _QUERY and end == len(data) and not arguments:
-        return Command(execution=data, sql=text, is_simple=True)
-    if data[0] == _BIND and not text and (ending := _USUAL_ENDINGS.get(data[end:])):
-        name, terminator, arguments = arguments.partition(b"\0")
-        if terminator:
-            return Command(
-                data[: end + ending[0]],
-                ending[1],
-                statement_name=name[:MAX_NAME_BYTES],
-                portal_name=b"",
-                arguments=arguments,
-            )
-    return None
+    sql_length, sql, bind_length, name = match.groups()
+    end = 1 + int.from_bytes(bind_length or sql_length)
+    if bind_length and (ending := _USUAL_ENDINGS.get(data[end:])) and (start := match.end()) <= end:
+        command = Command(data[: end + ending[0]], ending[1], None, b"", name, b"", data[start:end])
+    elif sql_length and end == len(data):
+        command = Command(execution=data, sql=sql, is_simple=True)
+    else:
+        return None
+    buffer.clear()
+    return Request([command], True)
 
 
 def _add_message(commands: list[Command], message: bytes) -> None:
@@ -244,13 +238,28 @@ def unpack_type_oids(counted_list: bytes) -> tuple[int, ...]:
     return struct.unpack_from(f"!{max(len(counted_list) - 2, 0) // 4}I", counted_list[2:])
 
 
+def unpack_parameters(command: Command) -> tuple[wire.RawRow, list[int]]:
+    """Return the values and the format codes of the Bind of `command`, or raise `struct.error`."""
+    formats, offset = wire.unpack_formats(command.arguments or b"", 0)
+    values, command.formats_offset = wire.unpack_values(command.arguments or b"", offset)
+    return values, formats
+
+
+def decode_parameters(command: Command, decoder: ValueDecoder, type_oids: Sequence[int]) -> list[Any]:
+    """Return the values that `command` binds, or none if it has no Bind or a malformed one."""
+    try:
+        values, formats = unpack_parameters(command)
+    except struct.error:
+        return []
+    return decoder.decode_values(values, type_oids, formats)
+
+
 def is_true_parameter(command: Command, token: str) -> bool:
     """Return whether `token` is a parameter that `command` binds to true, in either format."""
     if command.arguments is None or not (token[:1] == "$" and token[1:].isdigit()):
         return False
     with suppress(struct.error, IndexError):
-        values, _ = wire.unpack_values(command.arguments, wire.unpack_formats(command.arguments, 0)[1])
-        return values[int(token[1:7]) - 1] in (b"\1", b"t", b"true", b"TRUE")
+        return unpack_parameters(command)[0][int(token[1:7]) - 1] in (b"\1", b"t", b"true", b"TRUE")
     return False
 
 
@@ -265,5 +274,6 @@ def split_arguments(command: Command) -> tuple[bytes, bytes]:
     """Return the parameters and the counted result formats of a Bind that the server has accepted."""
     if (arguments := command.arguments) is None:
         return b"", b""
-    offset = wire.unpack_values(arguments, wire.unpack_formats(arguments, 0)[1])[1]
-    return arguments[:offset], arguments[offset:]
+    if not command.formats_offset:
+        unpack_parameters(command)
+    return arguments[: command.formats_offset], arguments[command.formats_offset :]

@@ -152,7 +152,7 @@ class Committer:
                 raise FatalError(error.sqlstate, str(error)) from None
             raise
         if key:
-            transcript.check_results(outcome.results)
+            transcript.check_results(work.results, outcome.results)
         if has_committed is False and effects.has_effect:
             raise SqlError(errors.TRANSACTION_RESOLUTION_UNKNOWN, _REPLAY_MESSAGE, "status=committed")
         if key and not (has_committed or self._backend.has_prepared) and effects.has_session_effect:

@@ -118,14 +118,18 @@ class Dispatcher:
         else:
             prepared = self.statements.resolve_command(command, state.database)
         statement = prepared.statement
-        self.may_write, is_cleanup = statement.may_write, _is_cleanup(command, statement)
-        if (
-            statement.assigned_key
-            and transaction is None
-            and is_alone
-            and self._defer_key(command, statement)
-        ):
+        self.may_write = statement.may_write
+        if statement.is_ordinary and self._needs_no_checks(command, statement):
+            if transaction is None:
+                if is_alone and statement.is_plain_query:
+                    return await self.statements.send_command(command, prepared)
+            elif transaction.is_interactive():
+                return await transaction.run_ordinary_statement(
+                    Execution(command, prepared, statement, [], [])
+                )
+        elif transaction is None and self._answer_without_backend(command, statement, is_alone=is_alone):
             return
+        is_cleanup = _is_cleanup(command, statement)
         if transaction is not None:
             self._channel.is_cleaning_up = is_cleanup and not transaction.lifecycle.is_implicit()
         if transaction is not None and transaction.locks.error is not None:
@@ -196,13 +200,37 @@ class Dispatcher:
         ):
             await self._raise_isolation(transaction)
 
-    def _defer_key(self, command: Command, statement: SessionStatement) -> bool:
-        """Answer a SET of the idempotency key that cannot fail, or return False."""
-        key = statement.assigned_key
-        if not (command.is_simple and key.isascii() and len(key) <= MAX_IDEMPOTENCY_KEY_BYTES):
+    def _needs_no_checks(self, command: Command, statement: SessionStatement) -> bool:
+        """Return whether `command` runs the whole ordinary `statement`, and nothing restricts it now."""
+        return bool(
+            command.execution
+            and (command.arguments is not None or command.is_simple)
+            and self._has_write_token
+            and (statement.is_unmanaged or self._service.is_ready())
+            and self._service.get_partial_copy_pattern() is None
+            and (self._partial_copy_pattern is None or self.transaction is None)
+            and not self._state.database.drawn_keys.list_sequences(statement)
+        )
+
+    def _answer_without_backend(
+        self, command: Command, statement: SessionStatement, *, is_alone: bool
+    ) -> bool:
+        """Outside a transaction, answer a BEGIN or a SET of the key that cannot fail, or return False."""
+        if key := statement.assigned_key:
+            if not (
+                is_alone and command.is_simple and key.isascii() and len(key) <= MAX_IDEMPOTENCY_KEY_BYTES
+            ):
+                return False
+            self._state.key.assign_value(key)
+            self._backend.output += _SET_COMPLETE
+            return True
+        if not (statement.is_bare and command.execution and (is_alone or command.is_simple)):
             return False
-        self._state.key.assign_value(key)
-        self._backend.output += _SET_COMPLETE
+        if self._is_read_only_by_default() or (bind_response := predict_bind_response(command)) is None:
+            return False
+        self.begin_transaction().lifecycle.advance_block(Event.BEGIN)
+        self._backend.defer_begin()
+        self._backend.output += bind_response + _BEGIN_COMPLETE
         return True
 
     async def _find_next_stored_keys(self, names: list[str]) -> dict[str, int]:
@@ -380,7 +408,7 @@ class Dispatcher:
         ):
             await self._provide_shared_tables(execution)
         if statement.kind is Kind.BEGIN and command.execution:
-            return await self._begin_explicitly(execution, is_alone=is_alone)
+            return await self._begin_explicitly(execution)
         transaction, is_bound = self.transaction, command.arguments is not None
         is_whole_transaction = (
             is_alone and self._backend.status == wire.IDLE and (is_bound or command.is_simple)
@@ -413,16 +441,12 @@ class Dispatcher:
             return await self.statements.send_command(command, execution.prepared)
         if transaction is not None and self._has_write_token:
             await transaction.find_repetition(statement)
-        if transaction is not None and self._has_write_token and await transaction.can_relay(statement):
-            return await transaction.relay_statement(execution)
+            if statement.is_unmanaged and await transaction.can_relay(statement):
+                return await transaction.relay_statement(execution)
         needs_locks = transaction is not None and statement.kind not in _ENDING_KINDS
         if is_bound and (needs_locks or statement.assignments or statement.outcome_key):
-            execution.values = await self.statements.decode_arguments(
-                command,
-                execution.prepared,
-                state.database,
-                lambda: transaction and transaction.locks.get_position(),
-            )
+            on_snapshot = transaction.locks.get_position if transaction else None
+            execution.values = await self.statements.decode_arguments(execution, state.database, on_snapshot)
         if command.portal_name is not None and (statement.assignments or statement.outcome_key):
             if not is_bound:
                 execution.values = self.statements.portal_values.get(command.portal_name, [])
@@ -437,7 +461,7 @@ class Dispatcher:
                 state.database.planner.record_contention(statement, time.monotonic())
         else:
             await self._run_control_statement(transaction, execution)
-        if command.execution and not statement.is_plain_query:
+        if command.execution and not (statement.is_plain_query or statement.kind in _ENDING_KINDS):
             await self._record_statement(execution)
 
     async def _provide_shared_tables(self, execution: Execution) -> None:
@@ -488,15 +512,8 @@ class Dispatcher:
             raise guard.build_unsupported_error("drop a unique index of a managed table without CONCURRENTLY")
         changes_setting = state.check_assignments(execution, has_write_token=self._has_write_token)
         is_table_lock = statement.keyword == "lock" and not statement.names >= {"access", "share"}
-        blocks_writes = statement.has_write or is_table_lock
-        if (
-            transaction
-            and blocks_writes
-            and not transaction.has_tcp_timeout
-            and "tcp_user_timeout" not in state.setting_names
-        ):
-            execution.calls.append(calls.SET_TCP_TIMEOUT)
-            transaction.has_tcp_timeout = True
+        if transaction and (statement.has_write or is_table_lock):
+            transaction.add_tcp_timeout(execution)
         if statement.outcome_key:
             execution.calls.append(await state.build_outcome_call(execution))
         if transaction is not None:
@@ -570,15 +587,7 @@ class Dispatcher:
             )
         )
 
-    async def _begin_explicitly(self, execution: Execution, *, is_alone: bool) -> None:
-        command = execution.command
-        is_bare = execution.statement.is_bare and not self._is_read_only_by_default()
-        can_defer = self.transaction is None and is_bare and (is_alone or command.is_simple)
-        if can_defer and (bind_response := predict_bind_response(command)) is not None:
-            self.begin_transaction().lifecycle.advance_block(Event.BEGIN)
-            self._backend.defer_begin()
-            self._backend.output += bind_response + _BEGIN_COMPLETE
-            return
+    async def _begin_explicitly(self, execution: Execution) -> None:
         transaction = self.transaction or self.begin_transaction()
         transaction.add_command(execution)
         if modes := execution.statement.transaction_modes:

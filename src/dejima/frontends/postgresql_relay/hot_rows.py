@@ -15,7 +15,7 @@ from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX
 from dejima.backends.postgresql.wire_values import ENCODABLE_OIDS, ValueDecoder, encode_row
 from dejima.frontends.pgwire.errors import check_outcome
 from dejima.frontends.postgresql_relay.channel import Channel
-from dejima.frontends.postgresql_relay.commands import get_result_formats, unpack_type_oids
+from dejima.frontends.postgresql_relay.commands import decode_parameters, get_result_formats, unpack_type_oids
 from dejima.frontends.postgresql_relay.commit import Committer
 from dejima.frontends.postgresql_relay.idempotency import is_transcript
 from dejima.frontends.postgresql_relay.prepared import Execution, PreparedStatements
@@ -98,9 +98,7 @@ class HotRowWriter:
 
     def _translate_statement(self, execution: Execution, type_oids: tuple[int, ...]) -> Statement | None:
         """Return the statement with named parameters, or None if a value or a token has no equivalent."""
-        values = ValueDecoder(frozenset(), "utf-8").decode_arguments(
-            execution.command.arguments or b"", type_oids
-        )
+        values = decode_parameters(execution.command, ValueDecoder(frozenset(), "utf-8"), type_oids)
         values = [str(value) if type(value) is date else value for value in values]
         tokens, parameters = POSTGRESQL_SYNTAX.split_tokens(execution.statement.query), dict[str, Any]()
         if any(map(is_parameter, tokens)) or not all(isinstance(value, int | str) for value in values):

@@ -133,9 +133,12 @@ class Transcript:
         results = self._build_results()
         return Captured([Statement(self._request_hash.hexdigest())], [], results)
 
-    def check_results(self, stored: list[StatementResult]) -> None:
-        """Raise an error unless the client has seen, or can be sent, what the `stored` commit returned."""
-        if stored != (own := self._build_results()):
+    def check_results(self, own: list[StatementResult], stored: list[StatementResult]) -> None:
+        """Raise an error unless the client has seen, or can be sent, what the `stored` commit returned.
+
+        `own` has the results of `build_work`.
+        """
+        if stored != own:
             if self.responses is not None and not self.is_sent and get_responses(stored) is not None:
                 raise RepeatedKeyError(stored)
             _check_digests(own, stored, _RESPONSE_INDEX)

@@ -24,6 +24,7 @@ from dejima.frontends.postgresql_relay.commands import (
     MAX_INLINE_SQL_BYTES,
     MAX_NAME_BYTES,
     Command,
+    decode_parameters,
     replace_sql,
     unpack_type_oids,
 )
@@ -61,6 +62,15 @@ class Execution(Struct, gc=False):
 
 _UNKNOWN, _CLOSE = Prepared("", UNKNOWN_STATEMENT, None), Prepared("", _CLOSE_STATEMENT, None)
 _CURSOR = Prepared("", SessionStatement(keyword="fetch", is_repeatable=False), None)
+_CONTROL_QUERIES: dict[bytes | None, Prepared] = {
+    (sql := spelling + terminator).encode(): Prepared(
+        sql, SessionStatement(kind, keyword, is_bare=kind is Kind.BEGIN), None
+    )
+    for keyword, kind in (("begin", Kind.BEGIN), ("commit", Kind.COMMIT), ("rollback", Kind.ROLLBACK))
+    for spelling in (keyword, keyword.upper())
+    for terminator in ("", ";")
+}
+"""The texts with which drivers begin and end a transaction. No schema changes their meaning."""
 
 
 class PreparedStatements:
@@ -79,6 +89,8 @@ class PreparedStatements:
         """Return what `command` concerns, or raise `StepError` if a client may not send it."""
         if command.is_simple:
             self._statements.pop(b"", None)  # The server forgets it too, unless the peer answers the Query.
+            if control := _CONTROL_QUERIES.get(command.sql):
+                return control
         if command.sql is not None:
             return self._classify_text(command, command.sql, database)
         if command.statement_name == b"" and b"" not in self._statements:
@@ -113,6 +125,7 @@ class PreparedStatements:
             execute_arguments=[token if type_oid in LITERAL_OIDS else "" for token, type_oid in pairs],
             assignments=statement.assignments,
             is_unmanaged=False,
+            is_ordinary=False,
             may_write=inner.may_write or statement.may_write,
             has_write=inner.has_write or statement.has_write,
             runs_unknown_code=inner.runs_unknown_code or statement.runs_unknown_code,
@@ -186,22 +199,19 @@ class PreparedStatements:
         return self._statements.get(name) is prepared
 
     async def decode_arguments(
-        self,
-        command: Command,
-        prepared: Prepared,
-        database: SessionDatabase,
-        on_snapshot: Callable[[], object],
+        self, execution: Execution, database: SessionDatabase, on_snapshot: Callable[[], object] | None
     ) -> list[Any]:
-        """Return the values that `command` binds. `on_snapshot` is called before any request for their types.
+        """Return the values that `execution` binds. `on_snapshot` precedes any request for their types.
 
         An untyped parameter with one use has the type of that use, as the lock plan assumes. With several
         uses, only the server knows which one decides the type, and so the value that the others see.
         """
+        command, prepared = execution.command, execution.prepared
         if command.arguments is None:
             return []
         decoder = ValueDecoder(database.planner.enum_oids, self._backend.codec)
         type_oids = unpack_type_oids(prepared.parameter_types)
-        values = decoder.decode_arguments(command.arguments, type_oids)
+        values = decode_parameters(command, decoder, type_oids)
         repeated_indexes = prepared.statement.repeated_parameter_indexes
         if prepared.is_described or not prepared.sql or not (repeated_indexes or OPAQUE_VALUE in values):
             return values
@@ -211,10 +221,11 @@ class PreparedStatements:
             if value is OPAQUE_VALUE or (index in repeated_indexes and value is not None)
         ):
             return values
-        on_snapshot()
+        if on_snapshot is not None:
+            on_snapshot()
         prepared.parameter_types = await self._describe_parameters(command, prepared)
         prepared.is_described = True
-        return decoder.decode_arguments(command.arguments, unpack_type_oids(prepared.parameter_types))
+        return decode_parameters(command, decoder, unpack_type_oids(prepared.parameter_types))
 
     async def _describe_parameters(self, command: Command, prepared: Prepared) -> bytes:
         """A named statement keeps the types of its Parse, which may precede a change of the schema."""

@@ -25,6 +25,7 @@ from dejima.frontends.postgresql_relay.commands import (
     Request,
     read_request,
     split_query,
+    take_usual_request,
     transcode_statement,
 )
 from dejima.frontends.postgresql_relay.dispatch import Dispatcher, wait_for_database
@@ -149,10 +150,18 @@ class RelaySession:
 
     async def serve_queries(self) -> None:
         channel, backend, dispatcher, is_skipping = self._channel, self._backend, self._dispatcher, False
-        channel.is_idle, loop = True, self._client.listener.loop
+        channel.is_idle, client, loop = True, self._client, self._client.listener.loop
         timer: asyncio.TimerHandle | None = None
         try:
-            while (request := await read_request(self._client, is_skipping=is_skipping)) is not None:
+            while True:
+                if not client.buffer:
+                    await client.wait_for_data()
+                request = None if is_skipping else take_usual_request(client.buffer)
+                if (
+                    request is None
+                    and (request := await read_request(client, is_skipping=is_skipping)) is None
+                ):
+                    return
                 channel.is_idle, channel.request = False, request
                 if timer is not None:
                     timer.cancel()
@@ -225,7 +234,7 @@ class RelaySession:
         if backend.role and (refusal := self._state.database.role_refusals.get(backend.role)):
             raise FatalError(errors.INVALID_AUTHORIZATION, refusal)
         point = script = None
-        if commands and commands[-1].is_simple and (script := commands[-1].sql):
+        if commands and commands[-1].is_simple and (script := commands[-1].sql) and b";" in script:
             split = partial(split_query, commands[-1], backend.codec)
             try:
                 commands[-1:] = (
@@ -248,9 +257,10 @@ class RelaySession:
                         point = _RestartPoint(
                             index, len(backend.output), self._channel.flush_count, 0.0, has_tried_trial
                         )
-                    transcode_statement(commands[index], backend.codec)
+                    if (command := commands[index]).script_codec:
+                        transcode_statement(command, backend.codec)
                     await dispatcher.run_command(
-                        commands[index], is_alone=index >= last_index and request.is_complete
+                        command, is_alone=index >= last_index and request.is_complete
                     )
                     index += 1
                 transaction = dispatcher.transaction

@@ -19,6 +19,7 @@ from dejima.backends.postgresql.sessions.calls import (
     ROLLBACK,
     ROLLBACK_TO,
     SAVEPOINT,
+    SET_TCP_TIMEOUT,
     SHOW_ISOLATION,
 )
 from dejima.backends.postgresql.sessions.guard import build_unsupported_error
@@ -45,7 +46,7 @@ from dejima.frontends.postgresql_relay.idempotency import (
     convert_response,
     get_responses,
 )
-from dejima.frontends.postgresql_relay.lifecycle import AbortState, Event, Lifecycle
+from dejima.frontends.postgresql_relay.lifecycle import AbortState, BlockState, Event, Lifecycle
 from dejima.frontends.postgresql_relay.locking import Parameters, TransactionLocks
 from dejima.frontends.postgresql_relay.migration import Migration
 from dejima.frontends.postgresql_relay.prepared import Execution, Prepared, PreparedStatements
@@ -144,7 +145,8 @@ class Transaction:
 
     def end_request(self) -> None:
         """Record that the client receives output now, and may then stay silent for long."""
-        self._forbid_rerun(keeps_responses=self.lifecycle.is_implicit())
+        if not self.transcript.is_sent or self.transcript.responses is not None:
+            self._forbid_rerun(keeps_responses=self.lifecycle.is_implicit())
         self.locks.is_canceled = False
         if self.locks.error is not None:
             self._start_rollback()
@@ -189,11 +191,48 @@ class Transaction:
         self.options += f"{modes};"
         self.effects.has_unlocked_reads |= modes.startswith("transaction snapshot")
 
+    def is_interactive(self) -> bool:
+        """Return whether it is an open block that has not failed, and that can neither rerun nor migrate."""
+        return (
+            self.lifecycle.block_state is BlockState.EXPLICIT
+            and self._backend.status == wire.IN_TRANSACTION
+            and self.transcript.is_sent
+            and self.transcript.responses is None
+            and self.locks.error is None
+            and self.migration is None
+            and not self.transcript.is_repetition()
+        )
+
+    async def run_ordinary_statement(self, execution: Execution) -> None:
+        """Run a whole statement with `is_ordinary` while `is_interactive`. It changes no session state."""
+        statement, self._channel.is_cleaning_up = execution.statement, False
+        if statement.is_unmanaged and await self.can_relay(statement):
+            await self.relay_statement(execution)
+        else:
+            execution.values = await self._statements.decode_arguments(
+                execution, self._database, self.locks.get_position
+            )
+            if statement.has_write:
+                self.effects.has_write = True
+                self.add_tcp_timeout(execution)
+            self.effects.may_have_key = True
+            await self.execute_statement(execution)
+        if self.locks.error is not None:
+            raise self.locks.error
+
+    def add_tcp_timeout(self, execution: Execution) -> None:
+        """Call this for a statement whose locks can block writes."""
+        if not self.has_tcp_timeout and "tcp_user_timeout" not in self._state.setting_names:
+            execution.calls.append(SET_TCP_TIMEOUT)
+            self.has_tcp_timeout = True
+
     def add_command(self, execution: Execution, *, changes_setting: bool = False) -> None:
         """With `changes_setting`, the command changes a setting for the session."""
         command, statement, effects = execution.command, execution.statement, self.effects
-        effects.has_effect |= statement.has_effect or changes_setting
         effects.has_write |= statement.has_write
+        if statement.is_ordinary and self.bindings is None:
+            return
+        effects.has_effect |= statement.has_effect or changes_setting
         effects.has_held_cursor |= statement.holds_cursor
         effects.drops_at_commit |= statement.changes_objects and statement.names >= {"on", "commit", "drop"}
         if not (self.transcript.is_repetition() and _is_repeated(statement)):
@@ -273,22 +312,26 @@ class Transaction:
         self._may_have_new_key |= bool(statement.assignments) or statement.has_effect
 
     async def can_relay(self, statement: SessionStatement) -> bool:
-        """Return whether `statement` certainly uses only unmanaged tables."""
-        if not statement.is_unmanaged or self.migration is not None or self.transcript.is_repetition():
+        """Return whether `statement`, which has `is_unmanaged`, certainly uses only unmanaged tables."""
+        if self.migration is not None or self.transcript.is_repetition():
             return False
         if self._state.is_customized and (await self.get_modes()).temporary_names:
             return False
-        if not self._planner.is_known(statement) and await self._is_code_known():
+        if self._planner.is_known(statement):
+            return True
+        if await self._is_code_known():
             self._planner.get_scope(statement)
         return self._planner.is_known(statement)
 
     async def relay_statement(self, execution: Execution) -> None:
         """Run a statement for which `can_relay` is true, without the peer's locks."""
         self.add_command(execution)
-        self.locks.get_position()
+        if self.locks.snapshot_position is None:
+            self.locks.get_position()
         self.effects.may_write |= execution.statement.may_write
         self._record_response(execution, await self._send_command(execution))
-        self.effects.exempt_table = self.effects.exempt_table or min(execution.statement.targets, default="")
+        if not self.effects.exempt_table:
+            self.effects.exempt_table = min(execution.statement.targets, default="")
 
     async def execute_statement(self, execution: Execution) -> None:
         """Run a statement that may read or write tables, in the open transaction block."""
@@ -494,7 +537,9 @@ class Transaction:
             execution.calls.append(self._backend.build_call(claim_lock.build_sql(timeout="0")))
         if query.audit_scope is not None:
             execution.calls += [AVOID_WORKERS, ACTIVITY_CALL]
-        if view_target := min(statement.targets & statement.shared_tables, default=""):
+        if view_target := statement.shared_tables and min(
+            statement.targets & statement.shared_tables, default=""
+        ):
             execution.calls.append(self._build_view_target_call(view_target))
         locks: LockSet = {}
         try:
@@ -511,8 +556,12 @@ class Transaction:
             activity_rows = self._backend.rows
             await self._channel.run_calls(self._build_view_target_call(""))
             self._backend.rows = activity_rows
-        row_count = self._backend.capture.count_rows()
-        output = await self._collect_effects(statement, query, locks, output)
+        if (
+            (row_count := self._backend.capture.count_rows())
+            or query.audit_scope is not None
+            or self._backend.capture.is_over_limit
+        ):
+            output = await self._collect_effects(statement, query, locks, output)
         if locks or query.audit_scope is not None:
             self._planner.record_table_locks(statement, query, locks, row_count)
         if not statement.waits_for_locks and (command.is_simple or command.arguments is not None):
@@ -543,12 +592,12 @@ class Transaction:
     def _record_response(self, execution: Execution, response: bytes | None) -> None:
         command, statement = execution.command, execution.statement
         self._add_request(execution)
-        if statement.may_write and (statement.keyword == "declare" or statement.calls_volatile_code):
-            self.effects.may_have_writing_cursor = True  # A function can open one too.
-        is_write = statement.may_write or (
-            self.effects.may_have_writing_cursor and statement.keyword == "fetch"
-        )
-        is_write |= statement.reads_sequence_value
+        is_write = statement.may_write
+        if not statement.is_ordinary:
+            if is_write and (statement.keyword == "declare" or statement.calls_volatile_code):
+                self.effects.may_have_writing_cursor = True  # A function can open one too.
+            is_write |= self.effects.may_have_writing_cursor and statement.keyword == "fetch"
+            is_write |= statement.reads_sequence_value
         if response is None:
             self.transcript.responses = None
             if is_write:

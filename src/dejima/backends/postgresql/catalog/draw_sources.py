@@ -41,7 +41,8 @@ class DrawSources:
         self._catalog_version: object = None
         self._rows: frozenset[Any] = frozenset()
         """Those of `_TABLE_CALLS_SQL`."""
-        self._version: object = None
+        self.version: object = ()
+        """Is replaced whenever `list_texts` may give other results."""
         self._code_names, self._table_names = set[str](), set[str]()
         """Those that may lead to `nextval`."""
         self._find_text: Callable[[str, bool], str] = lambda name, is_written: ""
@@ -54,7 +55,7 @@ class DrawSources:
                 frozenset(connection.fetch_rows(_TABLE_CALLS_SQL)),
                 catalog_version,
             )
-        if (version := (code_version, self._rows)) == self._version:
+        if (version := (code_version, self._rows)) == self.version:
             return
         calls, sequence_names = {name: set(each) for name, each in self._managed_calls.items()}, set[str]()
         for table, name, sequence_oid, table_oid in self._rows:
@@ -88,7 +89,7 @@ class DrawSources:
         self._find_text = find_text
         self._code_names, self._table_names = names & code_names, names & calls.keys()
         self.lowercase_names = {name.lower() for name in self._code_names | self._table_names}
-        self._version = version
+        self.version = version
 
     def _find_callers(self, roots: list[str], calls: NameGraph, is_target: Callable[[str], bool]) -> set[str]:
         """Return the names on all paths from `roots` to a target, in linear time."""

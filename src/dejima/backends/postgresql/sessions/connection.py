@@ -166,7 +166,8 @@ class SessionConnection(asyncio.Protocol):
 
     def build_setting_call(self, name: str, value: str) -> bytes:
         escaped = value.replace("\\", "\\\\").replace("'", "''")
-        return self.build_call(f"SET {name} = E'{escaped}'")
+        sql = f"SET {name} = E'{escaped}'"
+        return wire.build_plain_call(sql.encode()) if sql.isascii() else self.build_call(sql)
 
     def build_call(self, sql: str, *arguments: str) -> bytes:
         """Like `wire.build_call`. Only its rows, notices and errors use the client's encoding.
@@ -258,14 +259,10 @@ class SessionConnection(asyncio.Protocol):
         ):  # A failed write closes the socket, which libuv forbids in a lane.
             asyncio.get_running_loop().call_soon(self._write, data)
         elif not self._transport.is_closing():
-            self._set_request_size(self._request_byte_count + len(data))
+            self._request_byte_count = byte_count = self._request_byte_count + len(data)
+            if byte_count > MAX_BUFFERED_REQUEST_BYTES >= byte_count - len(data):
+                self._endpoint.set_tcp_timeouts(self._transport, may_fill_window=True)
             self._transport.write(data)
-
-    def _set_request_size(self, byte_count: int) -> None:
-        is_large = byte_count > MAX_BUFFERED_REQUEST_BYTES
-        if is_large != (self._request_byte_count > MAX_BUFFERED_REQUEST_BYTES):
-            self._endpoint.set_tcp_timeouts(self._transport, may_fill_window=is_large)
-        self._request_byte_count = byte_count
 
     def _resume_reading(self) -> None:
         if self._is_reading_paused and not self._transport.is_closing():
@@ -299,9 +296,18 @@ class SessionConnection(asyncio.Protocol):
     def _dispatch_messages(self, data: bytes) -> None:
         """Copy runs of the client's messages to `output`. A row is passed on without waiting for its end."""
         size, start, run_start = len(data), self._streamed_byte_count, 0
-        unpack_header = HEADER.unpack_from
         while (end := start + 5) <= size:
-            message_type, length = unpack_header(data, start)
+            if not self._hidden_close_count:
+                match = wire.RESULT_PATTERN.match(data, start)
+                assert match is not None
+                start, self.completion = match.end(), match[1] or self.completion
+            elif match := wire.CALL_RESPONSE_PATTERN.match(data, start):
+                run_start = start = match.end()
+                self._hidden_close_count -= match[0].count(wire.CLOSE_COMPLETE)
+                continue
+            if (end := start + 5) > size:
+                break
+            message_type, length = HEADER.unpack_from(data, start)
             end = start + 1 + length
             if message_type in _STREAMED_TYPES and not self._hidden_close_count:
                 pass
@@ -313,10 +319,7 @@ class SessionConnection(asyncio.Protocol):
                 self._handle_control_message(message_type, data[start:end])
             elif self._hidden_close_count:
                 run_start = end
-                if match := wire.CALL_RESPONSE_PATTERN.match(data, start):
-                    run_start = end = match.end()
-                    self._hidden_close_count -= match[0].count(wire.CLOSE_COMPLETE)
-                elif message_type == _CLOSE_COMPLETE:
+                if message_type == _CLOSE_COMPLETE:
                     self._hidden_close_count -= 1
                 elif message_type == _DATA_ROW:
                     self.rows.append(wire.unpack_values(data, start + HEADER.size)[0])
@@ -338,7 +341,9 @@ class SessionConnection(asyncio.Protocol):
         if message_type == _READY:
             self.status, self.is_running, self._hidden_close_count = message[5], False, 0
             self._remaining_close_count = None
-            self._set_request_size(0)
+            if self._request_byte_count > MAX_BUFFERED_REQUEST_BYTES:
+                self._endpoint.set_tcp_timeouts(self._transport, may_fill_window=False)
+            self._request_byte_count = 0
             if self._cancel_timer is not None:
                 self._stop_cancel_timer()
         elif message_type == _NOTICE:

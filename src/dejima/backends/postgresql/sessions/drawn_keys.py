@@ -63,9 +63,17 @@ class DrawnKeyChecker:
 
     def list_sequences(self, statement: SessionStatement) -> list[str]:
         """Return the sequences to check. A write to the table itself has its triggers and constraints."""
-        if statement.kind is not Kind.DATA or statement.changes_schema:
+        sources = self._pool.auditor.draw_sources
+        if (
+            statement.drawless_version is sources.version
+            or statement.kind is not Kind.DATA
+            or statement.changes_schema
+        ):
             return []
         words = statement.names | {"insert"} if statement.is_copy_in else statement.names
+        if "nextval" not in words and not sources.list_texts(words):
+            statement.drawless_version = sources.version
+            return []
         return self._list_drawn_sequences(statement.query, words, statement.targets)
 
     def _list_drawn_sequences(self, sql: str, words: Set[str], written_tables: Collection[str]) -> list[str]:

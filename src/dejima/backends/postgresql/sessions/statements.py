@@ -102,6 +102,8 @@ class SessionStatement(Struct):
     """The SQL names of the existing relations that it changes."""
     is_bare: bool = False
     """BEGIN without options, which the peer can answer itself."""
+    is_ordinary: bool = False
+    """It is a query or a write, and only its `_ORDINARY_FIELDS` differ from their defaults."""
     is_plain_query: bool = False
     """Outside a transaction block, it needs nothing from the peer."""
     is_unmanaged: bool = False
@@ -116,6 +118,8 @@ class SessionStatement(Struct):
     """N - 1 for each `$N` that has several uses."""
     plan: Any = None
     """Whatever the planner derived from `query`."""
+    drawless_version: object = None
+    """The `DrawSources.version` under which it was found to reach no `nextval`."""
     outcome_key: str = ""
     """The argument of dejima_outcome."""
     assigned_key: str = ""
@@ -142,6 +146,10 @@ _KINDS = {
 }
 _WRITE_KEYWORDS = split_names("delete insert merge update")
 _QUERY_KEYWORDS = _WRITE_KEYWORDS | split_names("( select table values with")
+_ORDINARY_FIELDS = split_names(
+    "has_write is_plain_query is_unmanaged keyword may_reach_managed may_write names query "
+    "repeated_parameter_indexes targets"
+)
 _EFFECT_KEYWORDS = split_names("analyse analyze discard listen notify unlisten")
 _WRITE_TOKEN_KEYWORDS = split_names("analyse analyze do lock notify vacuum")
 _UNREPEATABLE_KEYWORDS = split_names("close copy deallocate discard fetch move prepare")
@@ -206,7 +214,7 @@ class StatementClassifier:
             return self._classify_tokens(sql)
         shape, query = tuple(_LITERAL_PATTERN.split(sql)), sql.strip("; \t\r\n")
         if (statement := self._statements_by_shape.get(shape)) is not None:
-            return structs.replace(statement, query=query, plan=None)
+            return structs.replace(statement, query=query, plan=None, drawless_version=None)
         statement = self._classify_tokens(sql)
         if statement.query == query and "set_config" not in statement.names:
             if len(self._statements_by_shape) >= CACHE_SIZE:
@@ -260,6 +268,9 @@ class StatementClassifier:
             statement.may_reach_managed = not statement.names.isdisjoint(self._unmanaged_names.managed_names)
         if statement.may_write and "for" in statement.names:
             statement.holds_locks |= not statement.names.isdisjoint(self._unmanaged_names.relation_names)
+        statement.is_ordinary = keyword in _QUERY_KEYWORDS and statement == SessionStatement(
+            **{name: getattr(statement, name) for name in _ORDINARY_FIELDS}
+        )
         return statement
 
     def _add_words(self, statement: SessionStatement, tokens: Tokens) -> None:
