@@ -537,9 +537,10 @@ class Transaction:
             execution.calls.append(self._backend.build_call(claim_lock.build_sql(timeout="0")))
         if query.audit_scope is not None:
             execution.calls += [AVOID_WORKERS, ACTIVITY_CALL]
-        if view_target := statement.shared_tables and min(
-            statement.targets & statement.shared_tables, default=""
-        ):
+        view_target = (
+            min(statement.targets & statement.shared_tables, default="") if statement.shared_tables else ""
+        )
+        if view_target:
             execution.calls.append(self._build_view_target_call(view_target))
         locks: LockSet = {}
         try:
