@@ -1,5 +1,6 @@
 """UUID and time parameters act by value in each text format of a SQLite member, as at a PostgreSQL one."""
 
+from contextlib import closing
 from datetime import time
 from itertools import product
 from urllib.parse import urlsplit
@@ -181,6 +182,15 @@ def test_first_value_of_a_column_is_found_before_its_commit(connection):
     sql = "SELECT id || ' ' || opens_at FROM badge WHERE id {} %s AND opens_at {} %s"
     assert select_values(connection, sql.format("=", "="), KEY, START) == [f"{KEY.hex} 09:30:00.000"]
     assert select_values(connection, sql.format(">", "<"), KEY, START) == [f"{OTHER_KEY.hex} 08:00:00.000"]
+
+
+@pytest.mark.parametrize("peer", ["b"])
+def test_first_value_of_a_slow_statement_locks_its_format(cluster, peer, connection):
+    connection.execute("INSERT INTO badge VALUES (hex(randomblob(15)) || 'AB', NULL)")  # It runs in a thread.
+    with closing(psycopg.connect(cluster.manifest.peers[peer].sql_url)) as other:
+        other.execute("SET lock_timeout = 50")
+        with pytest.raises(psycopg.errors.LockNotAvailable):
+            other.execute(f"INSERT INTO badge VALUES ('{KEY}', NULL)")
 
 
 @pytest.mark.parametrize("peer", ["a"])

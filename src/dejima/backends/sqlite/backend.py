@@ -317,6 +317,8 @@ class SqliteBackend:
             self._deadline = None
             if self._capture.unread_row is not None:
                 self._complete_capture(is_client_sql)
+            if self.formats.unlocked_choices and not is_client_sql:
+                self.formats.lock_choices()
             if limit_error := self._capture.limit_error:
                 self._capture.limit_error = None
                 raise limit_error from None
@@ -352,6 +354,8 @@ class SqliteBackend:
             rows = waiting.run_in_thread(fetch_rows) if may_block else fetch_rows()
         finally:
             self._view_writes = None
+            if self.formats.unlocked_choices:
+                self.formats.lock_choices()
             if length_limit is not None:
                 self.connection.limit(apsw.SQLITE_LIMIT_LENGTH, length_limit)
         row_count = len(rows) if statement.is_query else len(view_writes) or self.connection.changes()

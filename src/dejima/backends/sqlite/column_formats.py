@@ -68,6 +68,8 @@ class ColumnFormats:
     def __init__(self, tables: Mapping[str, StoredTable], run_query: RunQuery) -> None:
         self.on_locks: Callable[[LockSet], None] = lambda _: None
         """Receives the locks of a trial that narrows the candidates of a column."""
+        self.unlocked_choices: set[tuple[_Column, Formats]] = set()
+        """For `lock_choices`. A statement may run in a thread that has no access to its trial's locks."""
         self.columns_by_table: dict[str, list[_Column]] = {}
         self._run_query = run_query
         self._columns: dict[ColumnName, _Column] = {}
@@ -191,16 +193,24 @@ class ColumnFormats:
                 _check_mixed_column(column, old and old[column.image_index], value)
                 continue
             known = self._get_formats(column.name)
-            if not (formats := narrow_formats(known, value, column.type_name)):
-                raise _build_format_error(column, value, self._format_value(column, value))
-            if formats != committed:  # Concurrent trials conflict unless they choose the same candidate.
+            if (formats := narrow_formats(known, value, column.type_name)) != committed:
+                self.unlocked_choices.add((column, formats[:1]))
+                if not formats:
+                    raise _build_format_error(column, value, self._format_value(column, value))
                 self._narrowed[column.name] = formats
-                self.on_locks(
-                    {
-                        (table, "format", column.name[1], index): WRITE if each == formats[0] else READ
-                        for index, each in enumerate(FORMATS[column.type_name])
-                    }
-                )
+
+    def lock_choices(self) -> None:
+        """Make concurrent trials conflict unless they choose the same candidate. A refusal only reads."""
+        while self.unlocked_choices:
+            column, chosen = self.unlocked_choices.pop()
+            table, name = column.name
+            candidates = enumerate(FORMATS[column.type_name])
+            self.on_locks(
+                {
+                    (table, "format", name, index): WRITE if each in chosen else READ
+                    for index, each in candidates
+                }
+            )
 
     def record_replay(self, operations: Sequence[Operation]) -> None:
         """Follow the `operations` of earlier trials, on which the open one builds."""
