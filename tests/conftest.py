@@ -15,14 +15,15 @@ from uuid import uuid4
 import psycopg
 import pytest
 
-from dejima.tools import postgresql
+from dejima.tools import mysql, postgresql
 from dejima.tools.cluster import start_cluster, stop_cluster
 from dejima.tools.ports import allocate_ports
 from tests.support.clusters import RunningCluster
 from tests.support.deployments import DeployedAlliance
 from tests.support.members import AuditedMember
+from tests.support.mysql import convert_schema, is_excluded
 
-BACKENDS = ["sqlite", "postgresql"]
+BACKENDS = ["sqlite", "postgresql", "mysql"]
 LOG_TAIL_LENGTH = 4000
 SLOWEST_PATHS = (
     "tests/operations/test_restored_",
@@ -58,6 +59,7 @@ def pytest_addoption(parser):
 
 def pytest_collection_modifyitems(items):
     """Start with `SLOWEST_PATHS`, so that all workers finish at about the same time."""
+    items[:] = [item for item in items if not is_excluded(item)]
     items.sort(key=lambda item: [not item.nodeid.startswith(prefix) for prefix in SLOWEST_PATHS])
 
 
@@ -142,6 +144,25 @@ def postgresql_url(create_postgresql_database):
     postgresql.run_script(f"{address}/postgres", f"DROP DATABASE {name} WITH (FORCE)")
 
 
+@pytest.fixture(scope="session")
+def mysql_directory(tmp_path_factory):
+    """Like `postgresql_directory`, for the `mysqld` on PATH."""
+    directory = tmp_path_factory.mktemp("mysql")
+    mysql.ensure_server(directory, mysql.SCRATCH_SETTINGS)
+    yield directory
+    mysql.stop_server(directory, signal.SIGKILL)
+    shutil.rmtree(directory)
+
+
+@pytest.fixture
+def mysql_url(mysql_directory):
+    """The database compares text exactly, as the other back ends do by default."""
+    name, collation = uuid4().hex, "utf8mb4_nopad_bin" if mysql.is_mariadb() else "utf8mb4_0900_bin"
+    yield mysql.create_member_database(mysql_directory, name, f"COLLATE {collation}")
+    sql = f"SET lock_wait_timeout = 10; DROP DATABASE {mysql.get_database_name(name)}"
+    mysql.run_sql(mysql.get_database_url(mysql_directory, ""), sql)
+
+
 @pytest.fixture(scope="module")
 def postgresql_peers(request):
     """The peers that `start_alliance` moves to PostgreSQL. `ON_MIXED_DATABASES` parametrizes this."""
@@ -167,11 +188,14 @@ def database_url(request):
 
 @pytest.fixture
 def open_member(database_url):
-    """Conformance tests take this fixture and run on every back end, through its `<name>_url` fixture."""
+    """Conformance tests take this fixture and run on every back end. See `CONFORMANCE_MODULES` for MySQL."""
     with ExitStack() as stack:
-        yield lambda *arguments, url=database_url, **options: stack.enter_context(
-            closing(AuditedMember(url, *arguments, **options))
-        )
+
+        def open_member(schema, *shares, url=database_url, **options):
+            schema = convert_schema(schema) if url.startswith("mysql") else schema
+            return stack.enter_context(closing(AuditedMember(url, schema, *shares, **options)))
+
+        yield open_member
 
 
 @pytest.fixture

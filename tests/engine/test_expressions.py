@@ -44,6 +44,7 @@ GRAMMAR = {
 }
 DIALECT_NUMBERS = {
     "sqlite": ["min({number}, {number})", "max({number}, 1)", "({number} / 100.0)", "({truth})", "label"],
+    "mysql": ["least({number}, {number})", "({number} DIV 7)", "({number} / 64)", "({truth})", "price"],
     "postgresql": [
         "least({number}, {number})",
         "greatest({number}, 1)",
@@ -71,6 +72,8 @@ def test_python_evaluation_equals_the_database_wherever_it_is_defined(open_membe
     dialect, random = database_url.partition(":")[0], Random(0)
     grammar = GRAMMAR | {"number": GRAMMAR["number"] + DIALECT_NUMBERS[dialect]}
     expressions = {generate_expression(random, grammar, symbol) for symbol in list(GRAMMAR) * 60}
+    if dialect == "mysql":
+        expressions = {sql.replace("IS DISTINCT FROM", "<=>") for sql in expressions}
     shares = [
         define_share(
             f"g.t{index}", "id, value:text", f"SELECT id, {sql} AS value FROM item", **REJECTING_PUTBACKS
@@ -85,7 +88,7 @@ def test_python_evaluation_equals_the_database_wherever_it_is_defined(open_membe
                 *domains,
                 [None, "a", "7", "é "],
                 [None, True, False],
-                [None, "-2.50", "0.000001", "1e20", "7"],
+                [None, "-2.50", "0.000001", "1e12" if dialect == "mysql" else "1e20", "7"],
             )
         ),
         12,

@@ -97,6 +97,9 @@ def test_generated_view_deltas_equal_full_recomputation(database_url, view_class
     @given(st.randoms(use_true_random=True))
     def check_view(random):
         view = Expansion(random)[view_class]
+        if database_url.startswith("mysql"):  # Its `/` and its sum() yield decimals.
+            view = view.replace(" / ", " DIV ").replace("AS INTEGER", "AS SIGNED")
+            view = f"SELECT id, v DIV 1 AS v FROM ({view}) AS sums" if "sum(" in view else view
         share = define_share("g.t", "id, v", view, **REJECTING_PUTBACKS)
         with closing(Member(database_url, SCHEMA, share)) as member:
             deletion = build_step(*(f"DELETE FROM {table}" for table in "abc"), is_partial=True)

@@ -7,13 +7,14 @@ import psycopg
 import pytest
 from msgspec.structs import replace
 
-from dejima.backends.connect import get_sqlite_path, open_database
+from dejima.backends.connect import open_database
+from dejima.backends.mysql.errors import ServerError
 from dejima.config.model import RejectRule
 from dejima.engine.interface import Commit
 from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.errors import ConfigurationError
 from tests.support.alliances import create_note_alliance
-from tests.support.clusters import run_command
+from tests.support.clusters import connect_database, run_command
 from tests.support.members import define_share
 
 TABLES = ("zone", "audit", "inbox", "ban", "closed", "status", "payslip")
@@ -26,6 +27,7 @@ CREATE VIEW open_ride AS SELECT * FROM ride WHERE id NOT IN (SELECT id FROM clos
 """
 TRIGGERS = {
     "sqlite": "CREATE TRIGGER log AFTER INSERT ON ride BEGIN INSERT INTO audit VALUES (new.id); END;",
+    "mysql": "CREATE TRIGGER log AFTER INSERT ON ride FOR EACH ROW INSERT INTO audit VALUES (new.id);",
     "postgresql": """CREATE FUNCTION log() RETURNS trigger LANGUAGE plpgsql
         AS 'BEGIN INSERT INTO audit VALUES (new.id); RETURN NULL; END';
     CREATE TRIGGER log AFTER INSERT ON ride FOR EACH ROW EXECUTE FUNCTION log();""",
@@ -57,11 +59,10 @@ def open_fleet(open_member, database_url):
 
 
 def accepts_direct_write(url, table):
-    path = get_sqlite_path(url)
-    with closing(apsw.Connection(str(path)) if path else psycopg.connect(url, autocommit=True)) as connection:
+    with connect_database(url) as connection:
         try:
             connection.execute(f"BEGIN; INSERT INTO {table} (id) VALUES (99); ROLLBACK")
-        except (apsw.ConstraintError, psycopg.errors.InsufficientPrivilege):
+        except (apsw.ConstraintError, psycopg.errors.InsufficientPrivilege, ServerError):
             return False
     return True
 

@@ -41,6 +41,19 @@ def run_command(*arguments, **options):
     return process
 
 
+def connect_database(url):
+    """Return a context manager for a connection in autocommit mode, whose `execute` returns a cursor."""
+    if url.startswith("mysql"):
+        from tests.support.mysql import DirectConnection
+
+        return closing(DirectConnection(url))
+    if not url.startswith(SQLITE_PREFIX):
+        return psycopg.connect(url, autocommit=True)
+    connection = apsw.Connection(url.removeprefix(SQLITE_PREFIX))
+    connection.set_busy_timeout(1000 * TIMEOUT_SECONDS)
+    return closing(connection)
+
+
 def reset_items(cluster):
     """Start the stopped nodes of an item alliance, wait until every peer can write, and zero all values."""
     cluster.start_all_nodes()
@@ -109,12 +122,7 @@ class RunningCluster:
 
     def connect_database(self, peer):
         """Open the peer's database directly, as its member's application would."""
-        url = self.manifest.nodes[peer].database_url
-        if not url.startswith(SQLITE_PREFIX):
-            return psycopg.connect(url, autocommit=True)
-        connection = apsw.Connection(url.removeprefix(SQLITE_PREFIX))
-        connection.set_busy_timeout(1000 * TIMEOUT_SECONDS)
-        return closing(connection)
+        return connect_database(self.manifest.nodes[peer].database_url)
 
     def query_database(self, peer, sql):
         with self.connect_database(peer) as connection:

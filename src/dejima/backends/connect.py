@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
+from dejima.backends.mysql.system import MysqlSystem
 from dejima.backends.postgresql.system import PostgresqlSystem
 from dejima.backends.sqlite.system import MEMORY_URL as MEMORY_URL
 from dejima.backends.sqlite.system import SqliteSystem
@@ -17,7 +18,7 @@ from dejima.sql.catalog import Catalog
 if TYPE_CHECKING:
     from dejima.engine.adapter import Adapter
 
-_SYSTEMS = (SqliteSystem(), PostgresqlSystem())
+_SYSTEMS = (SqliteSystem(), PostgresqlSystem(), MysqlSystem())
 
 
 def find_system(database_url: str) -> DatabaseSystem | None:

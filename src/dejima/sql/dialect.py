@@ -190,6 +190,8 @@ class Dialect(Syntax, Protocol):
     """Follows text without a declared collation, to order it by its bytes."""
     identity_override_clause: str
     """Follows the columns of an INSERT, to store the given values even in identity columns."""
+    integer_division_operator: str
+    """It truncates. If it is not "/", that operator yields a rounded decimal, which no term computes."""
     fails_on_division_by_zero: bool
     """If False, the result is NULL."""
 

@@ -20,6 +20,8 @@ class Domain(NamedTuple):
     """Encodes any non-NULL value that the column can hold."""
     encode_operand: Callable[[Any], Any]
     """Encodes a non-NULL value compared with the column, or raises `UnboundedReadError`."""
+    has_comparable_keys: bool = True
+    """Whether `Dialect.build_key_filter` can find the rows of an encoded value."""
 
 
 def encode_integer(value: Any) -> int:

@@ -43,9 +43,23 @@ def _parse_parameter(parser: Any) -> exp.Expr | None:
 
 
 @cache
+def get_grammar(syntax: Syntax) -> Dialect:
+    grammar = Dialect.get_or_raise(syntax.grammar_name)
+    if not syntax.overrides_grammar_quoting:
+        return grammar
+    quoting = {"QUOTES": ["'"], "STRING_ESCAPES": ["'"], "IDENTIFIERS": list(syntax.name_quotes)}
+    members = {
+        "Tokenizer": type("Tokenizer", (grammar.tokenizer_class,), quoting),
+        "UNESCAPED_SEQUENCES": {},
+    }
+    standard_grammar: Dialect = type(f"Standard{type(grammar).__name__}", (type(grammar),), members)()
+    return standard_grammar
+
+
+@cache
 def get_parser_class(syntax: Syntax) -> type[Parser]:
     """Return a parser that keeps each function call as an `exp.Anonymous` instead of translating it."""
-    base = Dialect.get_or_raise(syntax.grammar_name).parser_class
+    base = get_grammar(syntax).parser_class
     function_parsers: dict[str, Any] = {
         name: base.FUNCTION_PARSERS[name] for name in syntax.keyword_functions
     }
@@ -58,4 +72,6 @@ def get_parser_class(syntax: Syntax) -> type[Parser]:
         "PLACEHOLDER_PARSERS": {TokenType.PARAMETER: _parse_parameter},
         "UNARY_PARSERS": {**base.UNARY_PARSERS, TokenType.PLUS: _parse_unary_plus},
     }
+    if syntax.overrides_grammar_quoting:  # `||` then concatenates, and binds more tightly than `*`.
+        members["EXPONENT"] = {**base.EXPONENT, TokenType.DPIPE: exp.DPipe}
     return type("VerbatimParser", (base,), members)

@@ -3,12 +3,12 @@
 from functools import lru_cache
 from itertools import accumulate
 
-from sqlglot import Dialect, TokenType, exp
+from sqlglot import TokenType, exp
 from sqlglot.errors import ParseError, SqlglotError
 
 from dejima.sql.errors import StatementError
 from dejima.sql.expressions.source_text import get_recording_parser_class
-from dejima.sql.grammar import get_parser_class
+from dejima.sql.grammar import get_grammar, get_parser_class
 from dejima.sql.syntax import Syntax
 from dejima.sql.tokens import fold_name, is_blank, is_parameter
 from dejima.sql.tree import QUERY_TYPES, WRITE_TYPES
@@ -32,7 +32,7 @@ def parse_sql(sql: str, syntax: Syntax, *, keeps_text: bool = False) -> exp.Expr
     text = "".join(tokens)
     parameters = _mask_parameters(tokens, syntax)
     parser_class = get_recording_parser_class(syntax) if keeps_text else get_parser_class(syntax)
-    grammar = Dialect.get_or_raise(syntax.grammar_name)
+    grammar = get_grammar(syntax)
     try:
         parser_tokens = grammar.tokenize("".join(tokens))
         for token in parser_tokens:

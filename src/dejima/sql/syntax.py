@@ -12,6 +12,8 @@ class Syntax(Protocol):
     """The name of the sqlglot dialect that the parser extends."""
     name_quotes: str
     """The characters that open a quoted identifier."""
+    overrides_grammar_quoting: bool
+    """Whether quotes, backslashes and `||` have their standard meaning, unlike in the sqlglot dialect."""
     folds_quoted_names: bool
     """Whether a quoted identifier ignores letter case, as an unquoted one does."""
     max_name_bytes: int | None

@@ -95,6 +95,7 @@ class PostgresqlDialect(PostgresqlSyntax, Dialect):
     null_safe_equality = "IS NOT DISTINCT FROM"
     bytewise_collation_clause = ' COLLATE "C"'
     identity_override_clause = " OVERRIDING SYSTEM VALUE"
+    integer_division_operator = "/"
     fails_on_division_by_zero = True
 
     get_domain = staticmethod(domains.get_domain)

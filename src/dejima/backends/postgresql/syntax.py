@@ -34,6 +34,7 @@ NUMERIC_TEXT_TYPES = (ColumnType.INTEGER, ColumnType.FLOAT)
 class PostgresqlSyntax(Syntax):
     grammar_name = "postgres"
     name_quotes = '"'
+    overrides_grammar_quoting = False
     folds_quoted_names = False
     max_name_bytes = 63
     parameter_marker = "$"

@@ -70,6 +70,7 @@ class SqliteDialect(SqliteSyntax, Dialect):
     null_safe_equality = "IS"
     bytewise_collation_clause = ""
     identity_override_clause = ""
+    integer_division_operator = "/"
     fails_on_division_by_zero = False
 
     get_domain = staticmethod(domains.get_domain)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from functools import partial
 from pathlib import Path
 from typing import Any
 from uuid import uuid4
@@ -13,13 +14,14 @@ from dejima.backends.sqlite import triggers
 from dejima.backends.sqlite.checkpoints import Checkpointer
 from dejima.backends.sqlite.connection import wait_while_busy
 from dejima.backends.sqlite.damage import is_corruption, mark_corrupt
-from dejima.backends.sqlite.definitions import SqliteDefinitionTracker
+from dejima.backends.sqlite.direct_changes import replace_views
 from dejima.backends.sqlite.expiry import RowExpiry
 from dejima.backends.sqlite.indexes import run_migration
 from dejima.backends.sqlite.replay import Replayer
 from dejima.backends.sqlite.rowids import RowidAllocator
 from dejima.backends.sqlite.schema import read_tables, read_view_definitions
 from dejima.backends.sqlite.script_state import discard_script_state
+from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.backends.sqlite.wal_syncs import WalSyncer
 from dejima.config.model import Retention
 from dejima.engine.absent_members import ABSENT_MEMBER_TABLE
@@ -30,6 +32,7 @@ from dejima.engine.interface import Commit, Operations
 from dejima.engine.migrations.sources import check_sources
 from dejima.engine.migrations.steps import NewMigration
 from dejima.engine.refusals import MAX_RESULT_BYTES
+from dejima.engine.table_definitions import TableDefinitionTracker
 from dejima.errors import DejimaError, FormatVersionError, StorageError
 from dejima.sql.definitions import Table
 
@@ -367,7 +370,8 @@ class SqliteStore:
             raise self._build_error("reading the SQLite database", error) from error
 
     def create_definition_tracker(self) -> DefinitionTracker:
-        return SqliteDefinitionTracker(Path(self._connection.filename), self.list_tables(), self._read_views)
+        replace = partial(replace_views, Path(self._connection.filename))
+        return TableDefinitionTracker(SQLITE_SYNTAX, self.list_tables(), self._read_views, replace)
 
     def change_schema(self, change: Callable[[], None]) -> None:
         change()

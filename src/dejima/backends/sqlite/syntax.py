@@ -23,6 +23,7 @@ _FUNCTIONS = split_names(
 class SqliteSyntax(Syntax):
     grammar_name = "sqlite"
     name_quotes = '"`['
+    overrides_grammar_quoting = False
     folds_quoted_names = True
     max_name_bytes = None
     parameter_marker = "?"

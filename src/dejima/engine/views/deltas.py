@@ -58,9 +58,9 @@ class KeyFinder:
         self._get_identifying_values = build_getter(layout.columns, dependency.identifying_columns)
         self._get_join_values = build_getter(layout.columns, dependency.join_columns)
         identity = layout.identity or dependency.used_columns
-        operator = "=" if layout.identity else "IS NOT DISTINCT FROM"
         self._parameter_indexes = {f"r{n}": layout.columns.index(name) for n, name in enumerate(identity)}
         catalog = executor.backend.catalog
+        operator = "=" if layout.identity else catalog.dialect.null_safe_equality
         types = {column.name: column.declared_type for column in catalog.tables[dependency.table].columns}
         self.key_query = dependency.key_query + "".join(
             f" AND {dependency.alias}.{quote_name(name)} {operator} "

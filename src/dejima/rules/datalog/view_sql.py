@@ -52,6 +52,8 @@ class _Scope:
                 may_divide_by_zero = operator == "/" and not (isinstance(right, Constant) and right.value)
                 if may_divide_by_zero and self._dialect.fails_on_division_by_zero:
                     right_sql = f"NULLIF({right_sql}, 0)"
+                if operator == "/" and result_type is ColumnType.INTEGER:
+                    operator = self._dialect.integer_division_operator
                 return f"({left_sql} {operator.replace('^', '||')} {right_sql})"
         return self.values[node]
 

@@ -198,6 +198,8 @@ def _describe_claim(statement: exp.Expr, select: exp.Select, schema: Schema) -> 
     is_limit_known = limit is None or limit.is_int or isinstance(limit, exp.Placeholder)
     if table is None or not (identity := table.find_identity()) or not is_limit_known:
         return None
+    if not all(table.domains[name].has_comparable_keys for name in identity.columns):
+        return None
     has_feedback = table.name in schema.find_side_effect_tables(table.name)
     is_written = not has_feedback and _writes_exactly(statement, select, source, table, names)
     return Claim(select, source, table, identity, limit, is_written)

@@ -16,7 +16,7 @@ _CHANGING_VALUES = split_names(
     "randomblob statement_timestamp transaction_timestamp"
 )
 _LIST_ENDS = split_names("; begin execute from returning then where")
-_STATEMENT_STARTS = [[word] for word in (";", "begin", "then", "else", "loop")]
+_STATEMENT_STARTS = [[word] for word in (";", "begin", "then", "else", "loop", "set")]
 
 
 def find_overwritten_columns(plan: ViewPlan, catalog: Catalog) -> Iterator[tuple[str, str]]:
@@ -118,7 +118,7 @@ def _list_assigned_columns(words: list[str], table: str) -> Iterator[str]:
             column, is_own_update = "", False
         elif word == "=":
             name_index = index - 1 - (words[index - 1] == ":")
-            is_new_row = words[name_index - 2] == "new" and words[name_index - 3] in (";", "begin")
+            is_new_row = words[name_index - 2] == "new" and words[name_index - 3] in (";", "begin", "set")
             column = words[name_index] if is_own_update or is_new_row else ""
         elif word == column:  # The new value depends on the incoming one.
             column = ""

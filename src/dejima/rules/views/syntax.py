@@ -19,9 +19,10 @@ _SUPPORTED_NODES = split_names(
     "add alias all and anonymous any array attimezone between bitwiseand bitwiseleftshift bitwisenot "
     "bitwiseor bitwiserightshift boolean case cast collate column cte datatype datatypeparam distinct div "
     "dpipe eq escape except exists extract filter from glob group gt gte having hexstring identifier if "
-    "ilike in intersect interval is join jsonextract jsonextractscalar jsonpath jsonpathkey jsonpathroot "
-    "jsonpathsubscript like literal lt lte mod mul neg neq not null nullsafeeq nullsafeneq or paren pos pow "
-    "select star strposition sub subquery substring table tablealias trim tuple union var where with"
+    "ilike in intdiv intersect interval is join jsonextract jsonextractscalar jsonpath jsonpathkey "
+    "jsonpathroot jsonpathsubscript like literal lt lte mod mul neg neq not null nullsafeeq nullsafeneq or "
+    "paren pos pow select star strposition sub subquery substring table tablealias trim tuple union var "
+    "where with"
 )
 
 

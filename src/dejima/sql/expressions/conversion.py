@@ -167,6 +167,8 @@ class TermConverter:
         name = node.name.lower() if isinstance(node, exp.Anonymous) else node.key
         if isinstance(node, exp.Anonymous) and name not in _VARIADIC_FUNCTIONS:
             return _UNKNOWN
+        if name == "div" and self._dialect.integer_division_operator != "/":
+            return _UNKNOWN
         children = (node.this, node.expression) if isinstance(node, exp.Binary) else node.iter_expressions()
         operands = list(map(self._convert_operand, children))
         if name == "neg":

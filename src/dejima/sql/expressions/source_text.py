@@ -9,9 +9,9 @@ from collections.abc import Callable, Iterator
 from functools import cache
 from typing import Any
 
-from sqlglot import Dialect, Parser, exp
+from sqlglot import Parser, exp
 
-from dejima.sql.grammar import get_parser_class
+from dejima.sql.grammar import get_grammar, get_parser_class
 from dejima.sql.syntax import Syntax
 
 _Path = tuple[tuple[str, int | None], ...]
@@ -117,7 +117,7 @@ def _join_pieces(pieces: Iterator[str]) -> str:
 
 @cache
 def _get_generator_class(syntax: Syntax) -> Any:
-    base = Dialect.get_or_raise(syntax.grammar_name).generator_class
+    base = get_grammar(syntax).generator_class
 
     def sql(generator: Any, node: Any, key: str | None = None, comment: bool = True) -> str:
         template = node.meta.get(_TEMPLATE) if key is None and isinstance(node, exp.Expr) else None
@@ -133,5 +133,5 @@ def _get_generator_class(syntax: Syntax) -> Any:
 
 def render_sql(node: exp.Expr, syntax: Syntax) -> str:
     """Return the SQL of `node`. Only clauses, columns and nodes that no parser created are generated."""
-    text: str = _get_generator_class(syntax)(dialect=syntax.grammar_name, comments=False).generate(node)
+    text: str = _get_generator_class(syntax)(dialect=get_grammar(syntax), comments=False).generate(node)
     return text

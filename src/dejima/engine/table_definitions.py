@@ -1,13 +1,11 @@
-"""The constraints, triggers and views of a SQLite database, as the log records them."""
+"""The constraints, triggers and views of a `Catalog`, as the log records them."""
 
 from collections.abc import Callable, Collection
 from functools import partial
-from pathlib import Path
 
-from dejima.backends.sqlite.direct_changes import replace_views
-from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.definitions import Definitions
 from dejima.sql.definitions import Table
+from dejima.sql.syntax import Syntax
 from dejima.sql.text import quote_name, quote_names
 from dejima.sql.tokens import split_words
 
@@ -17,13 +15,18 @@ _VIEW_PREFIX = "dejima_view "
 """Precedes the name of a view in `Definitions`, because a view may take the name of a dropped table."""
 
 
-class SqliteDefinitionTracker:
-    """A table that was dropped or renamed has None as its definitions."""
+class TableDefinitionTracker:
+    """Implements `DefinitionTracker`. A table that was dropped or renamed has None as its definitions."""
 
     def __init__(
-        self, path: Path, tables: list[Table], read_views: Callable[[], dict[str, list[str]]]
+        self,
+        syntax: Syntax,
+        tables: list[Table],
+        read_views: Callable[[], dict[str, list[str]]],
+        replace_views: Callable[[dict[str, list[str]]], None],
     ) -> None:
-        self._path, self._tables, self._read_views = path, tables, read_views
+        self._syntax, self._tables = syntax, tables
+        self._read_views, self._replace_views = read_views, replace_views
 
     def collect_definitions(
         self,
@@ -50,7 +53,8 @@ class SqliteDefinitionTracker:
             if (definitions := new[name]) is None:
                 changes.append(f"rename or drop table {name}")
                 continue
-            expected, actual = _index_by_words(definitions), _index_by_words(_list_definitions(table))
+            expected = _index_by_words(definitions, self._syntax)
+            actual = _index_by_words(_list_definitions(table), self._syntax)
             changes += [
                 f"remove from table {name}: {sql}" for key, sql in actual.items() if key not in expected
             ]
@@ -63,7 +67,7 @@ class SqliteDefinitionTracker:
             name = key.removeprefix(_VIEW_PREFIX)
             if name != key and statements != actual.get(name, []):
                 views[name] = statements or []
-        return partial(replace_views, self._path, views) if views else None
+        return partial(self._replace_views, views) if views else None
 
 
 def _list_definitions(table: Table) -> list[str]:
@@ -85,6 +89,6 @@ def _list_definitions(table: Table) -> list[str]:
     return sorted(definitions)
 
 
-def _index_by_words(definitions: list[str]) -> dict[tuple[str, ...], str]:
+def _index_by_words(definitions: list[str], syntax: Syntax) -> dict[tuple[str, ...], str]:
     """A repeated statement may differ in case, whitespace and the quotes of names."""
-    return {tuple(split_words(sql, SQLITE_SYNTAX)): sql for sql in definitions}
+    return {tuple(split_words(sql, syntax)): sql for sql in definitions}

@@ -1,0 +1,70 @@
+"""Notices DDL that other connections run on the managed tables."""
+
+import re
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+
+from dejima.backends.mysql.catalog import KEY_ACTIONS_SQL, ROUTINES_SQL, TRIGGERS_SQL, MemberSchema
+from dejima.backends.mysql.connection import Connection
+from dejima.backends.mysql.errors import NO_SUCH_TABLE, ServerError
+from dejima.backends.mysql.stored_views import VIEWS_SQL
+from dejima.errors import StorageError
+from dejima.sql.text import quote_name
+from dejima.sql.tokens import fold_name
+
+_IRRELEVANT_PATTERN = re.compile(r",?\n  (FULLTEXT |SPATIAL )?KEY .*?(?=,?\n)| AUTO_INCREMENT=\d+")
+"""An index that is not unique changes no result."""
+
+
+class SchemaMonitor:
+    """Compares the definitions in a thread of its own, so that no trial waits for those queries."""
+
+    def __init__(self, connection: Connection, schema: MemberSchema) -> None:
+        self.problem = ""
+        self._url, self._schema = connection.url, schema
+        self._connection: Connection | None = None
+        self._definitions = self._read_definitions(connection)
+        self._executor = ThreadPoolExecutor(1)
+        self._check: Future[None] | None = None
+
+    def _read_definitions(self, connection: Connection) -> dict[str, object]:
+        """Return a value by the description of each object that the compiled rules depend on."""
+        tables = self._schema.tables
+        queries = [f"SHOW CREATE TABLE {quote_name(table.declared_name)}" for table in tables.values()]
+        results = connection.execute(
+            ";".join([TRIGGERS_SQL, KEY_ACTIONS_SQL, VIEWS_SQL, ROUTINES_SQL, *queries])
+        )
+        triggers, keys, views, routines, *definitions = (result.rows for result in results)
+        return {
+            **{f"table {name}": _IRRELEVANT_PATTERN.sub("", sql) for [(name, sql)] in definitions},
+            **{f"trigger {row[1]}": row for row in triggers if fold_name(row[0]) in tables},
+            **{f"foreign key {row[1]}": row for row in keys if fold_name(row[4]) in tables},
+            **{f"view {row[0]}": row for row in views if fold_name(row[0]) in self._schema.views},
+            **{f"{row[3].lower()} {row[0]}": row for row in routines},
+        }
+
+    def start_check(self) -> None:
+        """Update `problem` soon. Raise the unexpected error of an earlier check."""
+        if self._check is None or (self._check.done() and not self._check.result()):
+            self._check = self._executor.submit(self._check_definitions)
+
+    def _check_definitions(self) -> None:
+        with suppress(StorageError):  # The writer's connection reports an unreachable server.
+            if self._connection is None or self._connection.is_closed:
+                self._connection = Connection(self._url)
+                self._connection.execute("SET lock_wait_timeout = 1")
+            try:
+                old, new = self._definitions, self._read_definitions(self._connection)
+                names = sorted(name for name in old | new if old.get(name) != new.get(name))
+            except ServerError as error:
+                if error.number != NO_SUCH_TABLE:
+                    raise
+                names = ["a managed table"]
+            self.problem = (
+                f"another connection changed {names[0]}: undo that, or restart the peer" if names else ""
+            )
+
+    def close(self) -> None:
+        if self._check is not None:
+            self._check.add_done_callback(lambda _: self._connection.close() if self._connection else None)
+        self._executor.shutdown(wait=False)
