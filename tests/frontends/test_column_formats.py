@@ -11,6 +11,7 @@ import pytest
 
 from dejima.client import Client, InvalidError, Statement
 from tests.support.alliances import create_item_alliance
+from tests.support.clusters import run_command
 
 KEY, OTHER_KEY, NEW_KEY = (UUID(f"{letter}621e1f8-c36c-495a-93fc-0c247a3e6e5f") for letter in "cde")
 START = time(9, 30)
@@ -227,3 +228,19 @@ def test_sorted_range_of_several_formats_is_refused(cluster):
         pytest.raises(InvalidError, match=r"cannot sort entry\.device"),
     ):
         client.execute_query("SELECT id FROM entry WHERE device >= :device ORDER BY device", {"device": KEY})
+
+
+def test_migration_changes_the_format_for_an_open_session(start_alliance):
+    alliance = create_item_alliance("ab")
+    alliance.peers["a"]["managed_tables"] = "all"
+    alliance.schemas["a"] += f"CREATE TABLE badge (id UUID PRIMARY KEY); INSERT INTO badge VALUES ('{KEY}');"
+    cluster = start_alliance(alliance)
+    with psycopg.connect(
+        cluster.manifest.peers["a"].sql_url, autocommit=True, prepare_threshold=0
+    ) as session:
+        sql = "SELECT id || '' FROM badge WHERE id >= %s ORDER BY id"
+        assert select_values(session, sql, KEY) == [str(KEY)]
+        (cluster.directory / "peers/a/migration.sql").write_text("UPDATE badge SET id = upper(id)")
+        run_command("reconfigure", cluster.directory).check_returncode()
+        session.execute("INSERT INTO badge VALUES (%s)", [OTHER_KEY])
+        assert select_values(session, sql, KEY) == [str(KEY).upper(), str(OTHER_KEY).upper()]
