@@ -99,7 +99,9 @@ def test_planned_trials_equal_unplanned_ones(database, arguments):
     for request in requests:  # The claims of one batch leave different rows to each other.
         [expected], [trial] = run_without_plans(database, [request]), database.run_trials([request])
         assert describe_steps(trial) == describe_steps(expected)
-        assert expected.locks.items() <= trial.locks.items()
+        # An undone call may have added WRITE to a key that the unplanned trial only reads.
+        assert expected.locks.keys() <= trial.locks.keys()
+        assert {key: trial.locks[key] & mode for key, mode in expected.locks.items()} == expected.locks
     requests = [each for each, steps in zip(requests, arguments, strict=True) if "claim" not in str(steps)]
     expected_trials = run_without_plans(database, requests)
     assert list(map(describe_steps, database.run_trials(requests))) == list(
