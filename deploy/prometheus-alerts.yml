@@ -71,8 +71,8 @@ groups:
         annotations:
           summary: "Replica {{ $labels.replica }} of {{ $labels.instance }} could not take over."
       - alert: DejimaReceiptsLate
-        expr: dejima_receipt_lag_seconds > 60
-        for: 5m
+        expr: dejima_receipt_lag_seconds > 30
+        for: 1m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks a member's signature of committed changes."

@@ -38,6 +38,18 @@ if a statement, rather than its `COMMIT`, met the stopping primary, or met the n
 40001. Delaying the new primary's ports would have lengthened each failover for HTTP writes, which already wait for readiness. Four
 runs after the fix, two with PostgreSQL members, had 10,400 to 11,800 committed writes each and no violation.
 
+## Pairs of commits
+
+Level 3 was never frozen, and its messages kept changing, so no pair of earlier commits shows the upgrade of today's code.
+
+| From | To | Result, one run each |
+|---|---|---|
+| 228326b0, the last with only level 3 | 7aac6c3a, the first with level 4 | All steps ran, with 7,640 committed writes. One interactive write was refused, by the fault above, which 48d894c6 fixed later. |
+| 228326b0 | 7ed2bd16, or 0af491d9 | No progress once the first peer is upgraded |
+| 0af491d9 with `MAX_PROTOCOL_LEVEL` and `DEFAULT_PROTOCOL_LEVEL` set to 3 | 0af491d9 | No violation in 8,706 committed writes on SQLite, and in 9,137 with `--database mixed` |
+
+The last pair checks the procedure, the gating and the raise. It cannot show that two different builds agree, which is the job of the frozen encodings.
+
 ## Wrong guesses
 
 - I expected `omit_defaults` to omit trailing defaults of an `array_like` struct. msgspec 0.23 encodes them all, so a later level needs

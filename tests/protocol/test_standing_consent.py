@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from dejima.backends.sqlite.dialect import SQLITE_DIALECT
 from dejima.config.model import ColumnType, SharedTable
 from dejima.protocol.membership.plan import Files
-from dejima.protocol.messages import CopyChunk, Decision, SwitchRequest
+from dejima.protocol.messages import CopyChunk, Decision, GroupOffer, SwitchRequest
 from dejima.protocol.suspension_messages import NeighborRequest
 from dejima.rules.views.extensions import only_adds_columns
 from tests.protocol.consent_scenarios import FOUNDERS, NIGHT_TABLE, NIGHT_VIEW, PEERS, VIEW, ConsentScenario
@@ -22,6 +22,10 @@ def test_listed_member_joins_while_another_listed_one_has_no_share(scenario):
     scenario.check_group("abfgj")
     assert [scenario.get_changes(name) for name in "abfgj"] == [{}] * 5
     assert not scenario.has_received_rows("k")
+    pairs = (
+        {each.sender, each.receiver} for each in scenario.packets if isinstance(each.message, GroupOffer)
+    )
+    assert all(pair & {"a", "j"} for pair in pairs)  # Their number is linear in the size of the group.
 
     scenario.nodes["j"].crash()
     scenario.wait_for_suspended_members("j")
@@ -183,6 +187,19 @@ def test_join_does_not_wait_for_suspended_members(scenario, joiner):
         scenario.restart_node(name)
     scenario.check_group(FOUNDERS + joiner)
     assert scenario.select_rows("f", VIEW) == [(0, 6), (1, 1)]
+
+
+def test_join_with_other_rows_is_refused_while_a_member_is_suspended(scenario):
+    scenario.enter_maintenance("f")
+    assert scenario.run_sql("j", "INSERT INTO tariff (id, value) VALUES (0, 9)") == "committed"
+    scenario.start_join("j")
+    alliance, config = scenario.nodes["j"].database.storage.files
+    shares = (replace(config.shares[0], replace_rows=False),)
+    scenario.nodes["j"].install_files(Files(alliance, replace(config, shares=shares)))
+    scenario.run_for(3.0)
+    assert scenario.nodes["j"].node.reconfiguration.proposals["pricing"].is_refused()
+    assert scenario.increment("a", "tariff") == "committed"
+    assert scenario.select_rows("j", VIEW) == [(0, 9)]
 
 
 def test_joiner_waits_until_the_controller_knows_it_as_a_neighbor_of_a_suspended_member(scenario):

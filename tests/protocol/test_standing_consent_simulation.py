@@ -1,4 +1,6 @@
-"""Random joins, leaves and publications, under writes, suspensions, crashes and a lossy network."""
+"""Random joins, leaves and publications, under writes, suspensions, crashes, partitions and lost messages."""
+
+from functools import partial
 
 import pytest
 
@@ -20,7 +22,7 @@ STEP_COUNT = 30
 
 
 def run_seed(seed):
-    """The peers a and f always stay, and k has no part unless a publication has listed it."""
+    """The peers a and f always stay. No other gets a row before a publication has listed it."""
     scenario = ConsentScenario(seed=seed, write_trace=None)
     random, nodes = scenario.cluster.random, scenario.nodes
     scenario.cluster.network.conditions = Conditions(
@@ -33,7 +35,7 @@ def run_seed(seed):
         scenario.publish_members("".join(sorted(listed_members)), receivers)
 
     for step_index in range(STEP_COUNT):
-        action, name = random.randrange(6), random.choice("bgjk")
+        action, name = random.randrange(9), random.choice("bgjk")
         if action == 0:
             listed_members ^= {name}
             ever_listed |= listed_members
@@ -48,6 +50,19 @@ def run_seed(seed):
             nodes[random.choice(SUSPENDABLE)].crash()
         elif action == 4:
             scenario.restart_node(random.choice(PEERS))
+        elif action == 5:
+            isolated = random.choice(SUSPENDABLE)
+            filters = [
+                scenario.hold_messages(**{end: isolated})
+                for end in random.sample(["sender", "receiver"], random.randint(1, 2))
+            ]
+            scenario.cluster.scheduler.schedule(
+                random.uniform(1, 6), partial(scenario.release_messages, *filters, drop=random.random() < 0.5)
+            )
+        elif action == 6:
+            process = nodes[random.choice(PEERS)]
+            process.pause()
+            scenario.cluster.scheduler.schedule(random.uniform(0.1, 4), process.resume)
         else:
             listed_members.add(name)
             sharing_members.add(name)
@@ -65,6 +80,7 @@ def run_seed(seed):
         scenario.packets.clear()
 
     scenario.cluster.network.conditions = Conditions()
+    scenario.run_for(6.0)  # The partitions and the pauses end.
     publish_members(PEERS)
     scenario.edit_files("f")
     scenario.check_group("".join(sorted(listed_members & sharing_members)))

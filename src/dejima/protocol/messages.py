@@ -417,6 +417,8 @@ class GroupOffer(_Message, tag=30):
     """The member that joins or leaves by standing consent, or "" for a change of the group's terms."""
     has_missed_keys: bool = False
     """The sender stays, and has stored the missed keys of each suspended member that the switch omits."""
+    has_all_consents: bool = False
+    """The sender is the hub of a change with a subject, and every party has consented."""
 
 
 class DefinitionRequest(_Message, tag=118):

@@ -223,6 +223,9 @@ class Negotiator:
         )
         proposal.may_omit_members = record.stage is not Stage.STOPPED and (bool(subject) or only_evicts)
         self._update_parties(proposal)
+        if subject:
+            candidates = parties.intersection(target.definition.list_required_members()) - {subject}
+            proposal.hub = min(candidates, default="")
         self.proposals[proposal.key] = proposal
         if proposal.key != name:
             self._subject_keys.setdefault(name, {})[proposal.key] = None
@@ -273,7 +276,7 @@ class Negotiator:
             copy.discard_digests()
         own = replace(proposal.offer, is_scanned=False, is_ready=False, has_invalid_rows=has_invalid_rows)
         own.refused_nonce = own.nonce if has_invalid_rows else 0
-        self._send_offer(proposal, own, proposal.parties)
+        self._send_offer(proposal, own, proposal.list_contacts())
 
     def _advance_first_start(self, name: str, proposal: Proposal) -> None:
         """The first member by name compares with all the others, and they with it."""
@@ -323,6 +326,9 @@ class Negotiator:
                 self._groups.records.get(name, proposal.target).copied_tables
             )
         own.has_missed_keys = bool(proposal.suspended_members) and self._omissions.has_missed_keys(proposal)
+        if proposal.hub == proposal.peer:
+            own.has_all_consents = not proposal.list_missing_consents()
+            own.has_new_view = any(offer.has_new_view for offer in proposal.list_consenting_offers())
         proposal.obstacle = self._switches.find_obstacle(proposal)
         own.is_ready = not (digests is None or leader is None or proposal.is_omitted or proposal.obstacle)
         if (
@@ -336,7 +342,7 @@ class Negotiator:
         elif proposal.copy is not None:
             proposal.copy.reserve_tick = None
         own.refused_nonce = own.nonce if proposal.refused_nonces == proposal.collect_nonces() else 0
-        self._send_offer(proposal, own, tuple({*proposal.parties, *proposal.offers}))
+        self._send_offer(proposal, own, tuple({*proposal.list_contacts(), *proposal.offers}))
         is_due = (
             leader == proposal.peer and not own.refused_nonce and self._clock.tick >= proposal.switch_tick
         )

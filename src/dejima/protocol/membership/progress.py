@@ -41,7 +41,7 @@ def describe_progress(proposal: "Proposal", receiver: "CopyReceiver | None") -> 
         return proposal.obstacle
     if receiver is not None and not receiver.is_caught_up:
         return f"copying from {receiver.source}: {receiver.writer.written_count} rows"
-    if busy := [party for party in proposal.parties if not proposal.offers[party].is_ready]:
+    if busy := [party for party in proposal.list_contacts() if not proposal.offers[party].is_ready]:
         return f"waiting for {', '.join(busy)} to scan or copy the shared tables"
     return "switching"
 

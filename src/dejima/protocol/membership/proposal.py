@@ -25,6 +25,8 @@ class Proposal:
     party_set: frozenset[str] = frozenset()
     suspended_members: tuple[str, ...] = ()
     """Those that the switch omits."""
+    hub: str = ""
+    """The leader of a change with a subject. Other members exchange offers only with these two."""
     may_omit_members: bool = False
     """The change keeps the terms and the views, and needs no new consent."""
     withdraws_data: bool = False
@@ -70,10 +72,25 @@ class Proposal:
     def list_consenting_offers(self) -> list[GroupOffer]:
         return [offer for offer in self.offers.values() if offer.fingerprint == self.offer.fingerprint]
 
+    @property
+    def relies_on_hub(self) -> bool:
+        return bool(self.hub) and self.peer not in (self.hub, self.offer.subject)
+
+    def list_contacts(self) -> tuple[str, ...]:
+        """Return the parties with which this member exchanges offers, including itself."""
+        if self.relies_on_hub:
+            return tuple(sorted(self.party_set & {self.hub, self.offer.subject, self.peer}))
+        return self.parties
+
     def list_missing_consents(self) -> list[str]:
+        """The hub stands for the parties that are no contacts."""
         fingerprint, offers = self.offer.fingerprint, self.offers
         return [
-            party for party in self.parties if party not in offers or offers[party].fingerprint != fingerprint
+            party
+            for party in self.list_contacts()
+            if party not in offers
+            or offers[party].fingerprint != fingerprint
+            or (party == self.hub and self.relies_on_hub and not offers[party].has_all_consents)
         ]
 
     def collect_nonces(self) -> dict[str, int]:
@@ -81,9 +98,11 @@ class Proposal:
 
     def find_leader(self) -> str | None:
         """Return the party that supplies the rows and coordinates the switch, once that is clear."""
-        if self.list_missing_consents() or not all(self.offers[party].is_scanned for party in self.parties):
+        if self.list_missing_consents() or not all(
+            self.offers[party].is_scanned for party in self.list_contacts()
+        ):
             return None
-        return min(self.parties, key=self._rank_party)
+        return self.hub or min(self.parties, key=self._rank_party)
 
     def _rank_party(self, party: str) -> tuple[bool | str, ...]:
         """An empty or partial copy comes last: as the source, it would delete the rows of the others."""

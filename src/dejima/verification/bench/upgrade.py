@@ -19,7 +19,7 @@ from dejima.errors import DejimaError
 from dejima.model.transactions import Status
 from dejima.protocol.interface import PeerStatus
 from dejima.tools.cluster import stop_cluster, wait_until_ready
-from dejima.tools.manifest import ClusterError, read_manifest
+from dejima.tools.manifest import ClusterError, RunDirectory, read_manifest
 from dejima.tools.ports import LOOPBACK, allocate_ports
 from dejima.tools.status import fetch_statuses, get_cluster_endpoints
 from dejima.verification.bench.benchmarks import generate_directory
@@ -199,6 +199,13 @@ def _run_upgrade(directory: Path, old: Release, new: Release, database: Database
             for fault in (*upgrade.outages, *upgrade.switchovers):
                 record(fault)
         report = check_histories(directory, [history_directory])
+    except DejimaError as error:
+        logs = RunDirectory(directory).path.glob("logs/*.log")
+        if any("unknown message type or field" in log.read_text() for log in logs):
+            raise BenchmarkError(
+                f"the two commits encode the messages of level {old_level} differently"
+            ) from error
+        raise
     finally:
         stop_cluster(directory)
     writes = list_writes(parameters, read_history(history_directory))

@@ -52,7 +52,10 @@ class Omissions:
         awaited_members = self._groups.suspended_members.intersection(members) - omitted_members
         if omitted_members and record is not None and record.stage in MEMBER_STAGES:
             removes_source = not set(record.definition.list_required_members()).issubset(members)
-            if removes_source and not any(each.has_missed_keys for each in proposal.list_consenting_offers()):
+            has_source = proposal.relies_on_hub or any(
+                each.has_missed_keys for each in proposal.list_consenting_offers()
+            )
+            if removes_source and not has_source:
                 awaited_members |= omitted_members
         elif unconfirmed_members := sorted(filter(self._is_unconfirmed, omitted_members)):
             names = ", ".join(unconfirmed_members)
