@@ -65,6 +65,11 @@ on SQLite and before the hub. That is 77 nodes in separate directories, on 16 co
 
 The dispatchers' and apps' initial rows already had that fleet's vehicles and rides, so only the tariff was copied.
 
+## Checks
+
+`run_seed` of `tests/protocol/test_standing_consent_simulation.py` passed 300 seeds before the hub, and 120 with it and with partitions and pauses.
+Of seven rules that were removed from the code one at a time, the tests found five. The other two now have a schedule each.
+
 ## Wrong guesses
 
 - A restart recorded every member of a peer's groups as a node that its own file had once listed, and so as evicted if the file lacks it. That would have evicted each joiner at the other members' next restart.

@@ -140,6 +140,12 @@ def compute_exchanged_values():
     group = Group(("a", "b"), {"ride": RIDE_TABLE}, {"ride": ("a",)})
     return {
         "group fingerprint with writers": groups.compute_fingerprint(group),
+        "group fingerprint with every option": groups.compute_fingerprint(
+            msgspec.structs.replace(
+                group, suspendable={"ride": ("b",)}, receipts=("ride",), join_policy="authority"
+            ),
+            ["b"],
+        ),
         "row hash": build_row_hasher(TYPED_TABLE)(TYPED_ROW),
         "key hash": build_key_hasher(TYPED_TABLE)(TYPED_ROW),
         "integer key hash": build_key_hasher(RIDE_TABLE)((7, "a")),

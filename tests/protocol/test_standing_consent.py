@@ -4,12 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from dejima.backends.sqlite.dialect import SQLITE_DIALECT
+from dejima.config.alliance import load_alliance
 from dejima.config.model import ColumnType, SharedTable
+from dejima.errors import ConfigurationError
 from dejima.protocol.membership.plan import Files
-from dejima.protocol.messages import CopyChunk, Decision, GroupOffer, SwitchRequest
+from dejima.protocol.messages import CopyChunk, CopyRequest, Decision, GroupOffer, SwitchRequest
 from dejima.protocol.suspension_messages import NeighborRequest
 from dejima.rules.views.extensions import only_adds_columns
 from tests.protocol.consent_scenarios import FOUNDERS, NIGHT_TABLE, NIGHT_VIEW, PEERS, VIEW, ConsentScenario
+from tests.support.alliances import create_item_alliance
 
 
 @pytest.fixture
@@ -63,6 +66,18 @@ def test_publication_admits_nobody_to_a_unanimous_group():
     scenario.run_for(3.0)
     assert scenario.get_changes("j") == {"pricing": "waiting for a, b, f, g to install the same definition"}
     assert not scenario.has_received_rows("j")
+
+
+@pytest.mark.parametrize(
+    ("join_policy", "protocol_level", "expected_cause"),
+    [("authority", 3, "needs protocol_level=4"), ("Authority", 4, "unknown policy"), (True, 4, "str")],
+)
+def test_invalid_join_policy_is_refused(tmp_path, join_policy, protocol_level, expected_cause):
+    alliance = create_item_alliance("ab")
+    alliance.document["protocol_level"] = protocol_level
+    alliance.document["groups"]["ab"]["join_policy"] = join_policy
+    with pytest.raises(ConfigurationError, match=f"groups.ab.join_policy.*{expected_cause}"):
+        load_alliance(alliance.write_directory(tmp_path))
 
 
 def test_policy_takes_effect_once_all_members_have_it():
@@ -213,6 +228,34 @@ def test_joiner_waits_until_the_controller_knows_it_as_a_neighbor_of_a_suspended
     scenario.set_maintenance("f", is_enabled=False)
     scenario.wait_for_members("abfgj")
     scenario.check_group("abfgj")
+
+
+@pytest.mark.parametrize(("subject", "members"), [("j", "abfgj"), ("g", "abf")], ids=["join", "leave"])
+def test_switch_that_waits_for_a_resumption_does_not_omit_the_resumed_member(scenario, subject, members):
+    scenario.enter_maintenance("f")
+    held_offers = scenario.hold_messages(GroupOffer, sender=subject, is_ready=True)
+    scenario.publish_members("abfgj")
+    scenario.edit_files(subject, members)
+    scenario.wait_for_message(GroupOffer, sender=subject, is_ready=True)
+    held_decisions = scenario.hold_messages(Decision, sender="d")
+    scenario.packets.clear()
+    scenario.set_maintenance("f", is_enabled=False)
+    scenario.wait_for_message(Decision, sender="d")
+    scenario.release_messages(held_offers)
+    scenario.wait_for_message(SwitchRequest)
+    scenario.run_for(0.01)
+    assert "f" not in scenario.list_messages(SwitchRequest)[0].parties
+    scenario.release_messages(held_decisions)
+    scenario.check_group(members)
+
+
+def test_member_sends_no_row_until_the_hub_has_every_consent(scenario):
+    scenario.edit_files("g", join_policy="unanimous")
+    scenario.start_join("j")
+    scenario.run_for(1.0)
+    [offer, *_] = scenario.list_messages(GroupOffer, sender="j", subject="j")
+    request = CopyRequest("pricing", offer.fingerprint, True, 1, 0, {}, [])
+    assert [scenario.nodes[name].node.reconfiguration.find_view("j", request) for name in "abf"] == [None] * 3
 
 
 def test_member_is_suspended_during_the_copy(scenario):
