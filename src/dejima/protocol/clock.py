@@ -51,6 +51,8 @@ class Clock:
         self._alarms: list[Alarm] = []
         self._alarm_handlers: list[tuple[Alarm, Callable[[], None]]] = []
         self._is_ticking = True
+        self.due_time = now
+        """Until `now` reaches it, no timer is due that the last `compute_deadline` has seen."""
 
     def add_timer(self, handler: Callable[[], None], needs_ticks: Callable[[], object] | None = None) -> None:
         """Call `handler` at every tick. The clock ticks only while some timer's `needs_ticks` is true."""
@@ -60,7 +62,7 @@ class Clock:
 
     def keep_ticking(self) -> None:
         """Do not defer the first ticks after an idle period, because the new work needs each of them."""
-        self._is_ticking = True
+        self._is_ticking, self.due_time = True, self.now
 
     def get_backlog_end_time(self) -> float:
         """Return the time until which a write's wait is due to a failover, and does not count as overload."""
@@ -102,11 +104,12 @@ class Clock:
         elif not self._is_ticking:
             self._is_ticking = True
             self._defer_tick()
-        deadline = min(self.next_tick_time, latest_time) if self._is_ticking else latest_time
+        is_tick_next = self._is_ticking and self.next_tick_time < latest_time
+        deadline = self.next_tick_time if is_tick_next else latest_time
         for alarm in self._alarms:
             if alarm.time < deadline:
                 deadline = alarm.time
-        rounding_margin = 1e-5
+        self.due_time, rounding_margin = deadline, 1e-5
         return deadline - self._clock_offset + rounding_margin
 
     def _find_true_condition(self) -> bool:

@@ -37,7 +37,7 @@ class Peer(PeerAssembly):
 
     @property
     def position(self) -> int:
-        return self._apply_queue.position
+        return self._history.position
 
     @property
     def alliance(self) -> Alliance:
@@ -141,16 +141,36 @@ class Peer(PeerAssembly):
         self.workers.broadcast_notice(FailedOver(node))
 
     def poll(self, now: float) -> Effects:
-        if now != self._clock.wall_time:
-            self._clock.set_time(now)
+        """Most polls follow one event, so each component is called only if it has work."""
+        clock, workers, runner = self._clock, self.workers, self._runner
+        if now != clock.wall_time:
+            clock.set_time(now)
         if self._fencing.fence_reason:
             self._vouching.release_requests()
             self._lookup.abandon_lookups()
             self._transactions.abandon_transactions()
-            if self.workers.attached:
-                self.workers.update_workers()
-            return self._take_effects()
-        self._run_until_idle()
+            if workers.attached:
+                workers.update_workers()
+        else:
+            self._run_until_idle()
+            if clock.now >= clock.due_time or clock.now >= self._vouching.heartbeat_time:
+                self._run_timers()
+            while self._unlogged_prepared_ids and self._should_discard_unlogged():
+                self._jobs.submit_job(DiscardPrepared(self._unlogged_prepared_ids.pop()), lambda _: None)
+            if self.reconfiguration.is_active:
+                self.reconfiguration.advance_changes()
+                self._run_until_idle()
+            if workers.attached and workers.update_workers():
+                self._run_until_idle()
+            if self._lookup.waiting:
+                self._lookup.submit_lookups()
+            runner.submit_trials()
+        effects = self._outbox.take_effects()
+        if workers.attached:
+            effects.channel_batches = workers.take_batches()
+        return effects
+
+    def _run_timers(self) -> None:
         if self._clock.now >= self._delivery.trim_alarm.time:
             self._delivery.handle_trim_alarm()
         if self._clock.now >= self._vouching.heartbeat_time:
@@ -159,23 +179,6 @@ class Peer(PeerAssembly):
             self.reconfiguration.suspensions.handle_heartbeat()
         if self._clock.run_timers():
             self._run_until_idle()
-        while self._unlogged_prepared_ids and self._should_discard_unlogged():
-            self._jobs.submit_job(DiscardPrepared(self._unlogged_prepared_ids.pop()), lambda _: None)
-        if self.reconfiguration.is_active:
-            self.reconfiguration.advance_changes()
-            self._run_until_idle()
-        if self.workers.attached and self.workers.update_workers():
-            self._run_until_idle()
-        if self._lookup.waiting:
-            self._lookup.submit_lookups()
-        self._runner.submit_trials()
-        return self._take_effects()
-
-    def _take_effects(self) -> Effects:
-        effects = self._outbox.take_effects()
-        if self.workers.attached:
-            effects.channel_batches = self.workers.take_batches()
-        return effects
 
     def get_deadline(self) -> float:
         return (
@@ -212,11 +215,13 @@ class Peer(PeerAssembly):
         """Run every internal work queue until all are empty or wait for an event."""
         name, loopback = self._roster.name, self._outbox.loopback
         locks, transactions, voters = self._locks, self._transactions, self._attempts.pending_voters
+        decided, unapplied = self._order.decided, self._apply_queue.queue
         while True:
             while loopback:
                 message = loopback.popleft()
                 self._handlers[name][type(message)](name, message)
-            self._attempts.apply_decided()
+            if decided or unapplied:
+                self._attempts.apply_decided()
             if locks.woken or locks.blocked:
                 self._handle_lock_events()
             if transactions.runnable and self._vouching.is_started:

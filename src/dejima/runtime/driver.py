@@ -44,6 +44,9 @@ class EventDriver:
         self._unsent: dict[str, list[Any]] = {}
         self._results: list[tuple[ResultCallback, Any]] = []
         self._is_poll_scheduled = self._is_starting_jobs = False
+        self._needs_sync = False
+        self._syncing_count: int | None = None
+        """The record count that the running sync covers."""
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
 
@@ -86,17 +89,20 @@ class EventDriver:
     def _poll(self) -> None:
         """Poll again for jobs that finish at once, so that all records of this pass share one sync."""
         try:
-            self._check_sync()
+            if self._syncing_count is not None:
+                self._check_sync()
             self._is_poll_scheduled, now = False, time()
             end_time = now + TIME_SLICE_SECONDS
             while not self.is_stopped:
                 self._execute_effects(now)
                 if not self._results or (now := time()) >= end_time:
                     break
-            self._send_messages()
+            if self._unsent:
+                self._send_messages()
             for listener in () if self.is_stopped else self.poll_listeners:
                 listener()
-            self._start_sync()
+            if self._needs_sync:
+                self._start_sync()
             if self._results and not self.is_stopped:
                 self.schedule_poll()
             if not (self._is_poll_scheduled or self.is_stopped):
@@ -105,9 +111,10 @@ class EventDriver:
             self.report_failure(error)
 
     def _execute_effects(self, now: float) -> None:
-        results, self._results = self._results, []
-        for callback, result in results:
-            self._node.handle_result(callback, result, now)
+        if results := self._results:
+            self._results = []
+            for callback, result in results:
+                self._node.handle_result(callback, result, now)
         effects = self._node.poll(now)
         self._append_records(effects)
         if effects.channel_batches:
@@ -130,7 +137,7 @@ class EventDriver:
     def _send_messages(self) -> None:
         """Send one frame per node. Only trials take long enough to justify a frame before the pass ends."""
         unsent, self._unsent = self._unsent, {}
-        if unsent and self.may_communicate():
+        if self.may_communicate():
             for destination, messages in unsent.items():
                 self._sender.send_messages(destination, messages)
 
@@ -179,9 +186,6 @@ class Driver(EventDriver):
         super().__init__(node, transport, lambda error: None if failure.done() else failure.set_result(error))
         self.writer = writer
         self.transport = transport
-        self._needs_sync = False
-        self._syncing_count: int | None = None
-        """The record count that the running sync covers."""
 
     def may_communicate(self) -> bool:
         return self.writer.is_mirror_available and not self.is_stopped
@@ -213,9 +217,8 @@ class Driver(EventDriver):
 
     def _start_sync(self) -> None:
         """Call this last in a pass: it wakes kernel threads that can take the core (journal/log-syncs.md)."""
-        if not self._needs_sync:
-            return
-        self.writer.check_completion()
+        if self._syncing_count is not None:
+            self.writer.check_completion()
         if self._syncing_count is None and not self.is_stopped:
             self._needs_sync, self._syncing_count = False, self.writer.log.record_count
             self.writer.start_sync(self._finish_sync)

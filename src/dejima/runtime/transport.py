@@ -187,11 +187,13 @@ class Transport:
             return self.gossip.handle_frame(connection, payload)
         if connection.node == PUBLISHER_NAME:
             raise ProtocolViolationError("the publisher sent a protocol message")
-        if connection.origin.is_reserve:
+        epoch, replica_index, is_reserve = connection.origin
+        if is_reserve:
             return self._activate_reserve(connection, check_greeting(payload, NODE_GREETING))
-        if connection.origin.epoch:
+        if epoch:
             self._routes[connection.node].sent_payloads.clear()
-        self._deliver_messages(_get_route_name(connection), decode_payload(self._decode_messages, payload))
+        sender = connection.node if replica_index < 0 else _get_route_name(connection)
+        self._receiver.handle_messages(sender, decode_payload(self._decode_messages, payload))
 
     def _activate_reserve(self, connection: Connection, origin: Origin) -> None:
         self._routes[_get_route_name(connection)].connections.remove(connection)

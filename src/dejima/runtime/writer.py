@@ -23,6 +23,10 @@ class RemoteCopy(Protocol):
     def start_write(self, frame: LogFrame) -> asyncio.Future[Any]: ...
 
 
+def _build_sync_error(error: OSError) -> StorageError:
+    return StorageError(f"cannot sync the log: {error.strerror}")
+
+
 class LogWriter:
     def __init__(self, log: Log, remote_copy: RemoteCopy | None = None) -> None:
         """`remote_copy` stands for the standbys or the mirror process."""
@@ -34,7 +38,7 @@ class LogWriter:
         self._directories = [copy for copy in log.copies if isinstance(copy, LogDirectory)]
         self._remote_copy = remote_copy
         self._running_sync: Iterator[None] | None = None
-        """Yields while it has to wait, and may be resumed at any time."""
+        """Yields while it has to wait. Unless `blocked_sync` is set, it may be resumed at any time."""
         self._queue = create_sync_queue(len(log.copies))
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._queue.event_descriptor, self._handle_event)
@@ -57,10 +61,15 @@ class LogWriter:
         """Report a finished sync now, instead of in the event loop's next pass."""
         if self._running_sync is None:
             return
-        failure = None
+        failure: Exception | None = None
         try:
+            if self.blocked_sync is not None and not self._queue.collect_results():
+                return
+            self.blocked_sync = None
             for _ in self._running_sync:
                 return
+        except OSError as error:
+            failure = _build_sync_error(error)
         except Exception as error:
             failure = error
         self._running_sync = None
@@ -81,27 +90,25 @@ class LogWriter:
                 if frame.is_checkpoint:
                     yield from self._start_segments(frame)
                 else:
-                    yield from self._sync_files([copy.append_frame(frame) for copy in self._directories])
+                    self._submit_syncs([copy.append_frame(frame) for copy in self._directories])
+                    yield
                 if remote_write is not None:
                     yield from self._wait_for_future(remote_write)
         except OSError as error:
-            raise StorageError(f"cannot sync the log: {error.strerror}") from error
+            raise _build_sync_error(error) from error
 
     def _start_segments(self, frame: LogFrame) -> Iterator[None]:
         for steps in zip_longest(*(copy.start_segment(frame) for copy in self._directories)):
             if descriptors := [step for step in steps if isinstance(step, int)]:
-                yield from self._sync_files(descriptors)
+                self._submit_syncs(descriptors)
+                yield
             for step in steps:
                 if isinstance(step, Future):
                     yield from self._wait_for_future(asyncio.wrap_future(step))
 
-    def _sync_files(self, descriptors: list[int]) -> Iterator[None]:
+    def _submit_syncs(self, descriptors: list[int]) -> None:
         self._queue.submit_syncs(descriptors)
         self.blocked_sync = self.sync_count
-        yield
-        while not self._queue.collect_results():
-            yield
-        self.blocked_sync = None
 
     def _wait_for_future(self, future: asyncio.Future[Any]) -> Iterator[None]:
         if not future.done():

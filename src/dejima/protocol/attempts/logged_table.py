@@ -142,7 +142,7 @@ class LoggedAttemptTable(AttemptTable):
             self._unbind_transaction(participation, transaction)
 
     def apply_decided(self) -> None:
-        for timestamp, attempt_id in self._order.take_ready():
+        for timestamp, attempt_id in self._order.take_ready() if self._order.decided else ():
             participation = self.participations[attempt_id]
             assert participation.revision is not None
             record, _, view_changes = participation.revision

@@ -54,7 +54,7 @@ class TimestampOrder:
         self._skew = 0
         """How far the fastest clock that this peer has heard of is ahead of its own."""
         self._lower_bounds: dict[AttemptId, int] = {}
-        self._decided: list[tuple[int, AttemptId]] = []
+        self.decided: list[tuple[int, AttemptId]] = []
         self._vote_times: dict[AttemptId, float] = {}
         self._leading: set[AttemptId] = set()
         self._floor_requests: dict[AttemptId, _FloorRequest] = {}
@@ -140,7 +140,7 @@ class TimestampOrder:
                 self._record_lag(lag_seconds)
         self.remove_proposal(attempt_id)
         self.observe_clock(timestamp - int(_MAX_LEAD_SECONDS * 1e6))
-        heapq.heappush(self._decided, (timestamp, attempt_id))
+        heapq.heappush(self.decided, (timestamp, attempt_id))
         self._has_new_blockers = True
 
     def raise_bound(self, attempt_id: AttemptId, timestamp: int) -> None:
@@ -164,14 +164,12 @@ class TimestampOrder:
 
     def _find_lowest_timestamp(self) -> float:
         """Return the lowest timestamp at which an attempt that is not yet released can commit."""
-        return min((self._decided[0][0] if self._decided else math.inf, *self._lower_bounds.values()))
+        return min((self.decided[0][0] if self.decided else math.inf, *self._lower_bounds.values()))
 
     def take_ready(self) -> list[tuple[int, AttemptId]]:
         """Remove and return the (timestamp, attempt id) pairs to apply, and ask for floors that are due."""
         ready: list[tuple[int, AttemptId]] = []
-        decided = self._decided
-        if not decided:
-            return ready
+        decided = self.decided
         # An earlier release would pass the lead on to every later proposal.
         due_timestamp = self.read_clock(self._get_overdue_seconds())
         lowest_bound = min((self.barrier, due_timestamp + 1, *self._lower_bounds.values()))
