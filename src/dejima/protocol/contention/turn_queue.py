@@ -5,6 +5,7 @@ keeps the earlier steps and runs the others as *probes*, which every peer evalua
 then sorts out any number of rejections, and probes that pass run for real in the next turn.
 """
 
+import math
 from collections import deque
 from dataclasses import dataclass
 
@@ -32,6 +33,11 @@ from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction, sort_steps
 
 MAX_BATCH_SIZE = 1024
+_MAX_UNPACED_PARTICIPANT_COUNT = 5
+_INTERVAL_SECONDS_PER_PARTICIPANT = 0.002
+"""Each participant spends about this much CPU time on a batch, whatever its size (journal/write-cpu.md)."""
+_MAX_INTERVAL_SECONDS = 0.02
+"""Between the starts of two batches. With a round trip of 5 ms, the votes take that long anyway."""
 _PROBE_TICKS = 3
 _REQUEST_RETRY_TICKS = 15
 _PROBE_FIRST_RATIO = 0.2
@@ -71,6 +77,8 @@ class TurnQueue(BatchPolicy):
         """Those that the last committed batch changed at this peer."""
         self._is_failing = False
         """The backlog is due to an unavailable member, and not to overload."""
+        self._next_turn_time = 0.0
+        self._alarm = self._clock.create_alarm(self._request_turn)
 
     def add_transaction(self, transaction: Transaction) -> None:
         self._waiting.append(transaction)
@@ -130,6 +138,9 @@ class TurnQueue(BatchPolicy):
 
     def handle_proposal(self, attempt: CoordinatorState) -> None:
         self._record_duration(attempt)
+        paced_count = len(attempt.votes) - _MAX_UNPACED_PARTICIPANT_COUNT
+        interval_seconds = min(paced_count * _INTERVAL_SECONDS_PER_PARTICIPANT, _MAX_INTERVAL_SECONDS)
+        self._next_turn_time = attempt.participation.start_time + interval_seconds
         self._end_turn(is_aborted=False)
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
@@ -208,7 +219,13 @@ class TurnQueue(BatchPolicy):
         self._request_turn()
 
     def _request_turn(self) -> None:
+        """After a batch with many participants, wait for more writes. A session cannot: it holds locks."""
+        self._alarm.time = math.inf
         if self._waiting and self._turn is None:
+            is_full = len(self._waiting) >= self._size_limit.step_count
+            if self._clock.now < self._next_turn_time and not (is_full or self.sessions):
+                self._alarm.time = self._next_turn_time
+                return
             self._turn, self._request_tick = self._fencing.create_identifier(), self._clock.tick
             if self._detector.is_unreachable(self._host):
                 self._take_turn()
