@@ -21,8 +21,10 @@ _SAMPLE_COUNT = 7
 _LEAD_QUANTILE = 0.4
 """A longer lead saves floors, and makes the fast attempts wait for the slow ones."""
 _TOLERATED_FRACTION = 0.5
-"""Of the witnesses' round trip. A bound that is outdated by less is not worth a message."""
+"""Of `_get_interval`. A bound that is outdated by less is not worth a message."""
 _MIN_INTERVAL_SECONDS = 0.002
+_MIN_VOTE_FRACTION = 0.5
+"""Of the usual time until the last vote. Otherwise load would cause more floors, which add load."""
 _SEAL_INTERVAL_SECONDS = 1.0
 """Early seals abort the attempts of one stall per interval on average, so an overloaded peer repeats few."""
 
@@ -94,8 +96,9 @@ class FloorPublisher:
             self._seal_permission_time = max(self._seal_permission_time + _SEAL_INTERVAL_SECONDS, now)
 
     def _get_interval(self) -> float:
-        """Return how long a bound may be outdated: a floor overtakes a decision by that time."""
-        return max(self._witness_seconds, _MIN_INTERVAL_SECONDS)
+        """Return how long a bound may be outdated. A floor overtakes a decision by `_witness_seconds`."""
+        vote_seconds = self._lead_microseconds / 1e6
+        return max(self._witness_seconds, _MIN_INTERVAL_SECONDS, _MIN_VOTE_FRACTION * vote_seconds)
 
     def _send_due_floors(self) -> None:
         now, interval, due_times = self._clock.now, self._get_interval(), {}
