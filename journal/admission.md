@@ -62,12 +62,31 @@ generator, and without the later changes. The search gave 300/s, because one ste
 With the other nodes on 7 cores of a saturated machine, 3x of 518/s committed only 68%, and 67% with retries, and over 1% of the reads failed. With all nodes on the same 8 cores at 1,200/s, 690/s
 committed and a quarter of the reads failed, with sessions at 50% of a limit. The origins then lack the CPU time for reads, local writes and refusals, and their clients' SQL pools fill.
 
+## Surges
+
+A stall and a slow machine raise the backlog, but not the arrivals. So a process may limit its neighbors at a quarter of the usual backlog, if its arrivals are twice its peak throughput
+in two consecutive windows of 0.1 s. The last 2 s must also have more arrivals than the 2 s before, which excludes those that another member's stall has delayed.
+A worker that gets further slots forgets its arrivals.
+
+`benchmarks.overload --cores 1 --scale 0.2 --no-retry --sustainable-rate 300 --duration 15`, alternating, with 3x on 12 cores beside 10x on 20. All runs verified.
+
+| Run | Stolen | 3x: committed, p99 of refusals and of reads in ms | 10x |
+|---|---|---|---|
+| Before | 31% | 57%, 5,848, infinite | 52%, 5,949, infinite |
+| Surges | 16% | 114%, 465, 468 | 108%, 5,182, infinite |
+| Before | 0.2% | 122%, 560, 363 | 122%, 3,934, 3,816 |
+| Surges | 0.1% | 124%, 218, 55 | 107%, 2,306, 2,184 |
+| Before | 2.7% | 99%, 1,263, 1,181 | 87%, 5,174, infinite |
+| Surges | 0% | 123%, 492, 355 | 137%, 2,157, 1,983 |
+
+Only one run of the former code was quiet. Two conditions were added after these runs: the slots, and that the arrivals are also twice the window's own throughput.
+
 ## What stands in the way
 
-- **The onset.** An overload begins at 1 s of backlog, which is 2 to 3 s when the limit arrives at 10x. That work holds the SQL connections, and probably causes the p99s of the refusals and reads. At 10x the first 7 s
-  committed 250/s, and the rest 420/s. A lower threshold would refuse writes during the stalls of noisy machines. Aborting the newest attempts at the onset was not tried.
+- **The onset.** The 0.2 to 0.3 s that a surge's detection takes admit 2 to 3 s of work at 10x. That work holds the SQL connections. In a trace at 3x, nearly all slow refusals and reads were
+  on the SQL port, and arrived before that backlog had drained. One window cannot tell a surge from a single burst, which should commit. Aborting the newest attempts at the onset was not tried.
 - **Retries.** Clients repeat a refused write until its timeout, so the offered load stays above the capacity for 5 s after the burst. The p99 was normal after 5 and 7 s. Admitting first attempts before
-  repetitions might help, but a session's key is known only at its `COMMIT`.
+  repetitions would spare new writes the refusals, but the repetitions would still keep the member busy, with attempts of 200 ms against a normal p99 of 45.
 - **The SQL port's refusals cost round trips.** A refused session has run `BEGIN` and a statement or two. A client with one pool for reads and writes then queues its reads behind those.
 
 Full size, attempt workers under overload, and a stall's effect on refusals on real noisy machines were not measured.

@@ -14,7 +14,8 @@ and that parse its view and its putback again. A standby now runs them when it c
 | After | 0.48, 0.31, 0.48 s | 35 and 86; 22 and 54; 24 and 69 |
 
 The 1,127 ms were the client's: the waiting writes held all SQL connections of one fleet. The second row omits such waits. The goal of 1.5x for the other writes is still
-missed. Each p99 is that of about 300 writes, and the promotion and its backlog share their 8 cores. The cause was not isolated.
+missed. Each p99 is that of about 300 writes, and the promotion and its backlog share their 8 cores. In three later failovers, none of them took over 45 ms while the primary was silent. The slow ones arrived
+0.4 to 1.3 s after the loss, during the promotion and its backlog, and included local writes. So they wait for the shared cores or disk, and not for the commit order. It was not measured on separate machines.
 
 ## Without standbys
 

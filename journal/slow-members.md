@@ -22,3 +22,34 @@ In the simulator, one member takes a fixed time per turn and a time per step. Fa
 The best recent rate was the first guess, because it bounds the time per step from above. But it outlives a member's slowdown by 16 turns of 3 s.
 The former limit also oscillated between 59, 118 and 236 steps: any turn within the time counted as proof that the largest size fits. A turn now grows only
 by the factor that would have filled 1.2 s.
+
+## Real processes
+
+`benchmarks.slow_member` stops all processes of one app of four, with its database server, for a part of each 20 ms. These runs had 750 writes/s on 8 cores, of which
+460 were hot, because the mix was changed to give an app the hot load of the full size. The app needs 0.31 cores for its main thread when nothing slows it. Latencies are p50/p99 in ms.
+
+| It runs for | Hot | Standard, without it | Through it | From it |
+|---|---|---|---|---|
+| 100% | 29/71 | 21/53 | 22/56 | 28/60 |
+| 30% | 103/229 | 19/40 | 66/166 | 118/360 |
+| 20% | 322/750 | 20/64 | 166/384 | 292/817 |
+| 14% | 787/1,750 | 19/111 | 372/786 | 1,108, and 1.5% fail |
+
+At 13%, three variants alternated in one cluster, for 10 s each. All verified.
+
+| Variant | Failed of 4,600 hot writes | p50 through it | p99 without it | Failed of 200 from it |
+|---|---|---|---|---|
+| 256 steps, 0.6 s | 12, 2,179, 80 | 459, 834, 513 | 140, 1,284, 181 | 14, 82, 26 |
+| **1,024 steps, 1.2 s** | 42, 0, 0 | 426, 573, 598 | 244, 228, 181 | 21, 13, 25 |
+| Also, a turn waits for the apply of a decided one with 16 steps or more | 0, 0, 311 | 396, 327, 371 | 174, 154, 169 | 26, 17, 18 |
+
+In the run with 2,179 failures, the app got a fifth less CPU time than in the others. The last variant was not kept. A turn's trial delays the apply of its predecessor, and so of all later commits, for
+10 to 24% of the time. Avoiding that helps the writes through the app, but lengthens each turn, and did not save the app's own writes.
+
+## What stands in the way
+
+The first guess was that a slow member should serve incoming attempts before its own new writes. But those already take a third of the time of its own, and the writes that avoid it hardly wait.
+Only its own fail, and only once its main thread *and* the worker with its SQL port are over 90% busy. A session then takes over a second, the client's pool is sized for 0.2 s,
+and operations time out in that pool. A lower priority would fail more of them. The profile of the main thread was flat: no part had over 15%.
+
+At full size an app needs 2.4 of its 4 cores, so a loss of 37% leaves no slack. Only less CPU time per write, or a larger machine, avoids those failures.

@@ -54,6 +54,47 @@ def test_overload_keeps_the_capacity_with_a_short_backlog(factor):
     assert server.open_count <= 0.3 * CAPACITY
 
 
+@pytest.mark.parametrize("factor", [3, 10])
+def test_surge_is_limited_within_a_third_of_a_second(factor):
+    server = Server()
+    server.run_load(CAPACITY / 2, 5)
+
+    server.run_load(factor * CAPACITY, 0.32)
+
+    assert server.controller.limit < math.inf
+
+
+@pytest.mark.parametrize("stall_seconds", [0.3, 0.7, 1.0])
+def test_arrivals_that_another_member_has_delayed_are_no_surge(stall_seconds):
+    server = Server()
+    server.run_load(0.8 * CAPACITY, 10)
+    server.run_load(0, stall_seconds)
+
+    server.run_load(0.8 * CAPACITY * (1 + stall_seconds / 0.24), 0.24)
+    server.run_load(0.8 * CAPACITY, 10)
+
+    assert server.refused_count == 0
+
+
+def test_sudden_rise_within_the_capacity_is_no_surge():
+    server = Server()
+    server.run_load(CAPACITY / 20, 20, delay_seconds=0.2)
+
+    server.run_load(0.9 * CAPACITY, 5, delay_seconds=0.2)
+
+    assert server.refused_count == 0
+
+
+def test_single_burst_within_the_backlog_limit_is_not_refused():
+    server = Server()
+    server.run_load(CAPACITY / 2, 5)
+
+    server.run_load(35 * CAPACITY, 0.02)
+    server.run_load(CAPACITY / 2, 5)
+
+    assert server.refused_count == 0
+
+
 def test_standing_backlog_of_fixed_pools_is_an_overload():
     server = Server()
     server.run_load(CAPACITY / 2, 5)

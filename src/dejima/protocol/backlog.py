@@ -5,6 +5,7 @@ own overload makes its backlog grow while it works without a pause (journal/admi
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Sized
 from dataclasses import dataclass
 from itertools import pairwise
@@ -33,6 +34,12 @@ _MIN_BACKLOG_COUNT = 16
 _GROWTH_FACTOR = 1.2
 _STANDING_SECONDS = 3.0
 """Half the backlog for this long is an overload too: it cannot grow if the clients have fixed pools."""
+_SURGE_FACTOR = 2.0
+_SURGE_WINDOW_COUNT = 2
+_SURGE_BACKLOG_FACTOR = 0.25
+"""Of the backlog at which an overload without a surge begins."""
+_SURGE_MEMORY_SECONDS = 2.0
+_PEAK_MEMORY_SECONDS = 600.0
 _COLD_TRIAL_COUNT = 500
 _COLD_SECONDS = 1.0
 """During its first trials, a process connects and compiles. Its backlog may then grow for this long."""
@@ -58,6 +65,10 @@ class Sample(NamedTuple):
     apply_count: int = 0
     """Commits that wait for the database or run in it."""
 
+    @property
+    def added_count(self) -> int:
+        return self.open_count + self.ended_count
+
 
 class _Rate:
     """Follows an increase at once, but a decrease only if it outlasts a stall."""
@@ -71,6 +82,50 @@ class _Rate:
         self._mean -= (rate - self._mean) * math.expm1(-seconds / _RATE_MEMORY_SECONDS)
         self._recent_mean -= (rate - self._recent_mean) * math.expm1(-seconds / _RECENT_RATE_MEMORY_SECONDS)
         return max(self._mean, self._recent_mean)
+
+
+class _SurgeDetector:
+    """Finds a rise of the arrivals to a multiple of the peak throughput. No stall or slowdown causes that."""
+
+    def __init__(self, backlog_seconds: float) -> None:
+        self._backlog_seconds = backlog_seconds
+        self._peak_rate = 0.0
+        self._window_count = 0
+        """Of the consecutive windows with such arrivals. A single one may be a burst that is already over."""
+        self._added_counts: deque[tuple[float, int]] = deque()
+        """The time of each recent window's end, and the attempts that had begun by then."""
+
+    def forget_arrivals(self) -> None:
+        self._added_counts.clear()
+
+    def add_window(self, first: Sample, last: Sample, capacity: float, is_busy: bool) -> bool:
+        """Return whether a surge has caused a backlog."""
+        seconds, counts = last.time - first.time, self._added_counts
+        self._peak_rate = max(capacity, self._peak_rate * math.exp(-seconds / _PEAK_MEMORY_SECONDS))
+        counts.append((last.time, last.added_count))
+        while len(counts) > 1 and counts[1][0] <= last.time - 2 * _SURGE_MEMORY_SECONDS:
+            counts.popleft()
+        finished_count = max(
+            self._peak_rate * seconds,
+            last.ended_count - first.ended_count,
+            last.finished_trial_count - first.finished_trial_count,
+        )
+        is_surge = last.added_count - first.added_count >= _SURGE_FACTOR * finished_count
+        self._window_count = self._window_count + 1 if is_surge and is_busy else 0
+        if self._window_count < _SURGE_WINDOW_COUNT or last.finished_trial_count < _COLD_TRIAL_COUNT:
+            return False
+        return min(last.open_count, self._count_excess()) > (
+            _MIN_BACKLOG_COUNT + self._peak_rate * self._backlog_seconds
+        )
+
+    def _count_excess(self) -> float:
+        """Count the recent arrivals beyond the earlier rate, without those that a stall has delayed."""
+        (start_time, start_count), (end_time, end_count) = self._added_counts[0], self._added_counts[-1]
+        earlier = [each for each in self._added_counts if each[0] <= end_time - _SURGE_MEMORY_SECONDS]
+        if len(earlier) < 2:
+            return 0.0
+        time, count = earlier[-1]
+        return end_count - count - (count - start_count) / (time - start_time) * (end_time - time)
 
 
 class BacklogController:
@@ -90,6 +145,7 @@ class BacklogController:
         self._standing_start: Sample | None = None
         self._idle_window_count = 0
         """Since `_standing_start`, the windows that were not busy, less those that were."""
+        self.surges = _SurgeDetector(_SURGE_BACKLOG_FACTOR * self._backlog_seconds)
         self._end_rate, self._trial_rate = _Rate(), _Rate()
         self._samples = [Sample(now, 0, 0, 0, 0)]
         """The last one of the previous window, and those of the current one."""
@@ -122,6 +178,8 @@ class BacklogController:
         # Attempts end some time after their trials, so only those show the capacity at a sudden increase.
         self._check_growth(last, max(capacity, trial_rate), is_busy)
         self._check_standing(last, capacity, load_ratio >= 1)
+        if self.surges.add_window(first, last, max(capacity, trial_rate), is_busy) and self.limit == math.inf:
+            self._begin_overload(last, max(capacity, trial_rate))
         self.max_trial_count = math.inf
         if self.limit < math.inf:
             self.max_trial_count = max(trial_rate * self._target_seconds, _MIN_BACKLOG_COUNT)
@@ -200,6 +258,10 @@ class BacklogMonitor:
         )
         self._sent_limit, self._send_time = 0, 0.0
         self._clock.add_timer(self._handle_tick, lambda: self._sent_limit)
+
+    def handle_new_slots(self) -> None:
+        """The attempts that another process of this peer has had so far are no surge."""
+        self._controller.surges.forget_arrivals()
 
     def is_full(self) -> bool:
         return self._runner.count_backlog() > self._controller.max_trial_count

@@ -74,7 +74,7 @@ class WorkerHost(AttemptHost):
         }
         self._notice_handlers: dict[type, Callable[[Any], None]] = {
             channel.Forwarded: lambda notice: self._dispatch_message(notice.sender, notice.message),
-            channel.Slots: lambda notice: setattr(self, "slot_mask", notice.slot_mask),
+            channel.Slots: self._handle_slots,
             channel.Assigned: self._handle_assigned,
             channel.Verdict: attempts.handle_verdict,
             channel.Woken: attempts.handle_woken,
@@ -191,6 +191,11 @@ class WorkerHost(AttemptHost):
             self._runner.cancel_evaluation(participation)
             if participation.is_validated:
                 self._attempts.fail_attempt(participation, Failure())
+
+    def _handle_slots(self, notice: channel.Slots) -> None:
+        if notice.slot_mask & ~self.slot_mask:
+            self._backlog.handle_new_slots()
+        self.slot_mask = notice.slot_mask
 
     def _handle_assigned(self, notice: channel.Assigned) -> None:
         try:
