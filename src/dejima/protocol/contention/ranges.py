@@ -49,7 +49,7 @@ class ClaimedRange:
     is_empty: bool = False
     """The last claim changed nothing, so the next ones probably need only read locks."""
     head_span: LockKey | None = None
-    """The ranks that the last claim has locked, up to its row."""
+    """The ranks that the last claim has locked, up to its row. With a queue, those of all its claims."""
     job_count: int = 0
     """Of the claims' running trials. That of an aborted attempt still locks its rows in the database."""
 
@@ -64,6 +64,11 @@ def find_claim_span(locks: LockSet) -> LockKey | None:
 
 def changes_span(locks: LockSet, span: LockKey) -> bool:
     return SpanIndex({span: READ}).has_conflict(locks.items())
+
+
+def merge_spans(span: LockKey, other: LockKey | None) -> LockKey:
+    """The span of a batch that takes only returned rows ends before the rows that others can return."""
+    return span if other is None else (*span[:2], min(span[2], other[2]), max(span[3], other[3]), *span[4:])
 
 
 def _get_range_key(span: LockKey) -> LockKey:
@@ -180,7 +185,8 @@ class ClaimedRanges:
             return
         claimed, participation.range_key = self._add_range(key), key
         claimed.is_empty = not participation.held_locks.get(key, 0) & WRITE
-        claimed.head_span = span if key == spanned_key else claimed.head_span
+        if span and key == spanned_key:
+            claimed.head_span = merge_spans(span, claimed.head_span if claimed in self.queued else None)
         claimed.progress_tick = self._clock.tick
         if not claimed.is_empty and participation not in claimed.writers:
             claimed.writers.append(participation)

@@ -13,7 +13,7 @@ from dejima.protocol.consensus.consensus import Consensus
 from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.consensus.logged_delivery import LoggedDelivery
 from dejima.protocol.consensus.witness_messages import CommitRecord
-from dejima.protocol.contention.ranges import changes_span, find_claim_span
+from dejima.protocol.contention.ranges import changes_span, find_claim_span, merge_spans
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.membership.roster import Roster
@@ -41,7 +41,7 @@ _HEAD_SECONDS = 0.2
 
 
 class _RangeHead(NamedTuple):
-    """What the last batch of a contended range has claimed."""
+    """What the batches of a contended range have claimed."""
 
     link: WorkerLink
     span: LockKey
@@ -244,9 +244,9 @@ class RequestServer:
 
     def _record_head(self, link: WorkerLink, key: LockKey, locks: LockSet) -> None:
         now = self._clock.now
-        if key not in self._heads:
-            self._heads = {each: head for each, head in self._heads.items() if head.expiry_time > now}
+        self._heads = {each: head for each, head in self._heads.items() if head.expiry_time > now}
         if span := find_claim_span(locks):
+            span = merge_spans(span, self._heads[key].span if key in self._heads else None)
             self._heads[key] = _RangeHead(link, span, now + _HEAD_SECONDS)
 
     def _move_to_range(self, link: WorkerLink, attempt: RemoteAttempt, locks: LockSet) -> bool:
