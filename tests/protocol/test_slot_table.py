@@ -1,7 +1,7 @@
 """The slots follow the load of the workers."""
 
 from dejima.protocol.workers.slot_table import MIN_BUSY_LOAD, SlotTable
-from dejima.protocol.workers.slots import ADDRESSED_SLOTS, SLOT_COUNT
+from dejima.protocol.workers.slots import NUMBER_SLOT_COUNT, SLOT_COUNT
 
 WORKERS = ["first", "second", "third"]
 
@@ -10,23 +10,30 @@ def create_table(slot_load, range_loads=()):
     """`range_loads` has those of the first worker's ranges."""
     table = SlotTable()
     table.set_workers(WORKERS)
-    table.loads[:SLOT_COUNT] = [slot_load] * SLOT_COUNT
+    table.loads[:NUMBER_SLOT_COUNT] = [slot_load] * NUMBER_SLOT_COUNT
     for index, load in enumerate(range_loads):
         table.loads[SLOT_COUNT + index * len(WORKERS)] = load
     return table
 
 
-def count_addressed_slots(table):
-    return [(table.get_slot_mask(worker) & ADDRESSED_SLOTS).bit_count() for worker in WORKERS]
-
-
-def test_worker_of_a_hot_range_keeps_it_and_one_addressed_slot():
+def test_worker_of_a_hot_range_keeps_only_that_and_a_slot_for_votes():
     table = create_table(MIN_BUSY_LOAD, [20 * MIN_BUSY_LOAD])
 
     assert table.balance_slots()
     assert table.owners[SLOT_COUNT] == "first"
-    assert count_addressed_slots(table) == [1, 6, 5]
+    assert sorted(table.owners[:NUMBER_SLOT_COUNT]) == ["second"] * 6 + ["third"] * 6
+    assert "first" in table.owners[NUMBER_SLOT_COUNT:SLOT_COUNT]
     assert not table.balance_slots()
+
+
+def test_every_worker_keeps_an_addressed_slot():
+    table, workers = SlotTable(), list("abcdefgh")
+    table.set_workers(workers)
+    table.loads[:NUMBER_SLOT_COUNT] = [MIN_BUSY_LOAD] * NUMBER_SLOT_COUNT
+    table.loads[SLOT_COUNT : SLOT_COUNT + 6] = [50 * MIN_BUSY_LOAD] * 6
+
+    assert table.balance_slots()
+    assert set(table.owners[:SLOT_COUNT]) == set(workers)
 
 
 def test_hot_ranges_of_one_worker_are_separated():

@@ -17,9 +17,11 @@ from dejima.protocol.attempts.participant_state import Failure, ParticipantState
 from dejima.protocol.attempts.pipeline import MAX_PREDECESSOR_COUNT
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
+from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import VoteType
 from dejima.protocol.outbox import Outbox
+from dejima.protocol.recent import RecentMap
 from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
 
@@ -116,6 +118,8 @@ class ClaimedRanges:
         """The ranges with a `trial_queue`."""
         self.queued: dict[ClaimedRange, None] = {}
         """The ranges for which a `RangeQueue` has writes."""
+        self.head_writes: RecentMap[AttemptId, LockKey] = RecentMap(256)
+        """The attempts that are known to change the first rows of a range, without a trial here."""
         self.queue_write: Callable[[ClaimedRange, ParticipantState, bool], None]
         """Passes an attempt to the `RangeQueue` of a range, and tells whether it is a claim."""
         self._clock.add_timer(self._remove_idle_ranges, lambda: self.ranges)
@@ -124,7 +128,11 @@ class ClaimedRanges:
         """Return whether the first trial of `participation`, with `steps`, needs `wait_for_range`."""
         key = participation.range_key or self._estimator.find_claimed_range(filter(None, steps))
         if key is None:
-            return False
+            key = self.head_writes.get(participation.attempt_id)
+            queued = self.ranges.get(key) if key else None
+            if queued is None or queued not in self.queued:
+                return False
+            return self._transfer_write(queued, participation, is_claim=False)
         claimed = self._add_range(key)
         is_own_batch, participation.range_key = participation.range_key is not None, key
         if not is_own_batch:

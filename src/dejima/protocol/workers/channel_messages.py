@@ -191,6 +191,8 @@ class Assigned(_Message, tag=23):
     sender: str
     delta: Delta
     handover_count: int
+    range_key: LockKey | None = None
+    """A trial in another process has shown that the attempt changes the first rows of this range."""
 
 
 class Validity(IntEnum):

@@ -151,13 +151,15 @@ class RequestServer:
         """Return whether the worker has all inputs of `attempt`, and has sent no result of them."""
         return not attempt.is_validated and attempt.header.coordinator != self._roster.name
 
-    def _move_attempt(self, attempt: RemoteAttempt, target: WorkerLink | None) -> None:
+    def _move_attempt(
+        self, attempt: RemoteAttempt, target: WorkerLink | None, range_key: LockKey | None = None
+    ) -> None:
         """Forget `attempt`, so that its deltas begin it again at `target`."""
         attempt.detach(channel.Redirect(attempt.handle))
         attempt.trace = None
         self._attempts.discard_attempt(attempt)
         self._attempts.finished.remove(attempt.attempt_id)
-        self._router.set_target(attempt.attempt_id, target, _MOVED_HANDOVER_COUNT)
+        self._router.set_target(attempt.attempt_id, target, _MOVED_HANDOVER_COUNT, range_key)
         self._outbox.counters["moved_attempts"] += 1
 
     def _recall_attempt(self, attempt: RemoteAttempt) -> None:
@@ -240,7 +242,7 @@ class RequestServer:
     def _move_to_blocker(self, link: WorkerLink, attempt: RemoteAttempt) -> bool:
         """Return whether `attempt` has left for the one process in which it can follow all that block it."""
         targets = {each.link if type(each) is RemoteAttempt else None for each in attempt.blockers} - {link}
-        return len(targets) == 1 and self._move_once(attempt, targets.pop())
+        return len(targets) == 1 and self._move_once(attempt, targets.pop(), None)
 
     def _record_head(self, link: WorkerLink, key: LockKey, locks: LockSet) -> None:
         now = self._clock.now
@@ -254,13 +256,15 @@ class RequestServer:
         for key in self._heads.keys() & locks.keys() if attempt.header.may_transfer else ():
             target, span, expiry_time = self._heads[key]
             if target is not link and expiry_time > self._clock.now and changes_span(locks, span):
-                return self._move_once(attempt, target)
+                return self._move_once(attempt, target, key)
         return False
 
-    def _move_once(self, attempt: RemoteAttempt, target: WorkerLink | None) -> bool:
+    def _move_once(
+        self, attempt: RemoteAttempt, target: WorkerLink | None, range_key: LockKey | None
+    ) -> bool:
         is_first = not attempt.held_locks and attempt.handover_count < _MOVED_HANDOVER_COUNT
         if may_move := is_first and self._may_move(attempt):
-            self._move_attempt(attempt, target)
+            self._move_attempt(attempt, target, range_key)
         return may_move
 
     def _wait_for_locks(self, link: WorkerLink, attempt: RemoteAttempt) -> Evaluation[None]:

@@ -6,6 +6,7 @@ from functools import partial
 from typing import Any
 
 from dejima.engine.jobs import LockEstimator
+from dejima.model.changes import LockKey
 from dejima.protocol import messages
 from dejima.protocol.attempts.participant import Participant
 from dejima.protocol.attempts.table import AttemptTable
@@ -29,6 +30,8 @@ ASSIGNED_HANDOVER_COUNT = 1
 _MAX_UNOPENED_COUNT = 1024
 """A worker sends no `Open` for a late delta of an attempt that it has finished."""
 _Handler = Callable[[str, Any], None]
+_Target = tuple[WorkerLink | None, int, LockKey | None]
+"""The worker that should begin an attempt, or None for the main process, and the rest of `Assigned`."""
 
 
 @dataclass(eq=False)
@@ -45,8 +48,7 @@ class AttemptRouter:
         self.slot_table = SlotTable[WorkerLink]()
         self.confirming_links: dict[int, WorkerLink] = {}
         """By the number of each unconfirmed attempt that a worker has coordinated."""
-        self._targets: RecentMap[AttemptId, tuple[WorkerLink | None, int]] = RecentMap(4096)
-        """The process that should begin each attempt, and its handover count. None is the main process."""
+        self._targets: RecentMap[AttemptId, _Target] = RecentMap(4096)
         self._retained_writes: RecentMap[WriteId, bool] = RecentMap(1024)
 
     def install_routes(self, peer_handlers: MessageHandlers, witness_handlers: MessageHandlers) -> None:
@@ -72,9 +74,15 @@ class AttemptRouter:
             and not (self._retained_writes and get_write_id(header) in self._retained_writes)
         )
 
-    def set_target(self, attempt_id: AttemptId, link: WorkerLink | None, handover_count: int) -> None:
+    def set_target(
+        self,
+        attempt_id: AttemptId,
+        link: WorkerLink | None,
+        handover_count: int,
+        range_key: LockKey | None = None,
+    ) -> None:
         """Have the next delta begin the attempt at `link`, or else in the main process."""
-        self._targets.put(attempt_id, (link, handover_count))
+        self._targets.put(attempt_id, (link, handover_count, range_key))
 
     def retain_write(self, header: Header) -> None:
         """Keep the further attempts of a write in the main process, because a worker could not finish it."""
@@ -92,7 +100,7 @@ class AttemptRouter:
             self._participant.handle_delta(sender, delta)
 
     def _route_first_delta(self, sender: str, attempt_id: AttemptId, delta: Delta) -> None:
-        link, handover_count = self._targets.get(attempt_id) or (None, 0)
+        link, handover_count, range_key = self._targets.get(attempt_id) or (None, 0, None)
         if (
             self.may_delegate(delta.header)
             and self._groups.get_common_group(delta.group, sender).accepts_delta(delta)
@@ -105,7 +113,7 @@ class AttemptRouter:
                 link.unopened_headers[attempt_id] = delta.header
                 if len(link.unopened_headers) > _MAX_UNOPENED_COUNT:
                     del link.unopened_headers[next(iter(link.unopened_headers))]
-                return link.send_notice(Assigned(sender, delta, handover_count))
+                return link.send_notice(Assigned(sender, delta, handover_count, range_key))
         self._participant.handle_delta(sender, delta)
         if handover_count and (participation := self._attempts.participations.get(attempt_id)) is not None:
             participation.vote_count = handover_count + 1 << HANDOVER_SHIFT

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Generic, TypeVar
 
-from dejima.protocol.workers.slots import RANGE_SLOT_COUNT, SLOT_COUNT
+from dejima.protocol.workers.slots import NUMBER_SLOT_COUNT, RANGE_SLOT_COUNT, SLOT_COUNT
 
 Owner = TypeVar("Owner")
 
@@ -34,14 +34,13 @@ class SlotTable(Generic[Owner]):
 
     def balance_slots(self) -> bool:
         """Call this once per `BALANCE_INTERVAL_SECONDS`. Return whether a slot has moved."""
-        has_moved = False
+        previous = self.owners.copy()
         while self.owners and self._move_slot():
-            has_moved = True
+            pass
         self.loads = [load // 2 for load in self.loads]
-        return has_moved
+        return self.owners != previous
 
     def _move_slot(self) -> bool:
-        """A worker keeps one slot that other nodes address, so that it gets the votes on its batches."""
         totals = dict.fromkeys(self.owners, 0)
         for owner, load in zip(self.owners, self.loads, strict=True):
             totals[owner] += load
@@ -49,10 +48,19 @@ class SlotTable(Generic[Owner]):
         if totals[source] < max(2 * MIN_BUSY_LOAD, _MAX_LOAD_RATIO * totals[target]):
             return False
         slots = [slot for slot, owner in enumerate(self.owners) if owner is source]
-        if sum(slot < SLOT_COUNT for slot in slots) == 1:
+        if sum(slot < SLOT_COUNT for slot in slots) == 1 and not self._add_vote_slot(source):
             del slots[0]
         max_load = (totals[source] - totals[target]) * 2 / 3
         if not (slots := [slot for slot in slots if 0 < self.loads[slot] <= max_load]):
             return False
         self.owners[max(slots, key=lambda slot: (slot < SLOT_COUNT, self.loads[slot]))] = target
         return True
+
+    def _add_vote_slot(self, worker: Owner) -> bool:
+        """Each worker keeps one slot that other nodes address, so that it gets the votes on its batches."""
+        addressed_owners = self.owners[:SLOT_COUNT]
+        for slot in range(NUMBER_SLOT_COUNT, SLOT_COUNT) if worker in self.owners[:NUMBER_SLOT_COUNT] else ():
+            if addressed_owners.count(self.owners[slot]) > 1:
+                self.owners[slot] = worker
+                return True
+        return False

@@ -10,8 +10,10 @@ from dejima.model.changes import LockKey
 from dejima.protocol import messages
 from dejima.protocol.messages import Batch, Delta, Header
 
-SLOT_COUNT = 12
-"""Of the slots that other nodes address. It is divisible by 1, 2, 3, 4 and 6 workers."""
+NUMBER_SLOT_COUNT = 12
+"""Of the slots of other peers' attempts. It is divisible by 1, 2, 3, 4 and 6 workers."""
+SLOT_COUNT = 15
+"""Of the slots that other nodes address. The last ones get only the votes on a worker's own attempts."""
 ADDRESSED_SLOTS = (1 << SLOT_COUNT) - 1
 RANGE_SLOT_COUNT = 48
 """The further slots, for the ranges of ordered claims. Only the range's owner can compute them."""
@@ -46,7 +48,7 @@ def create_attempt_number(create_identifier: Callable[[], int], slot_mask: int) 
 
 def compute_number_slot(number: int) -> int:
     """Return the slot of an attempt at its other participants. Remainders alone would be uneven."""
-    return (number * 0x9E3779B1 >> 20 & 0xFFF) % SLOT_COUNT
+    return (number * 0x9E3779B1 >> 20 & 0xFFF) % NUMBER_SLOT_COUNT
 
 
 def compute_range_slot(key: LockKey) -> int:

@@ -198,6 +198,9 @@ class WorkerHost(AttemptHost):
         self.slot_mask = notice.slot_mask
 
     def _handle_assigned(self, notice: channel.Assigned) -> None:
+        if notice.range_key:
+            header = notice.delta.header
+            self._ranges.head_writes.put((header.coordinator, header.number), notice.range_key)
         try:
             self._handle_delta(notice.sender, notice.delta, notice.handover_count)
         except ProtocolViolationError:
