@@ -52,15 +52,15 @@ Unanimous changes still send to all.
 
 ## The 61st fleet
 
-`run_fleet_join` of `tests/operations/test_fleet_join.py` ran once with `GimletParameters(scale=0.01, fleet_count=61, rides_per_vehicle=5, suspension_timeout_seconds=60)`,
-on SQLite and before the hub. That is 77 nodes in separate directories, on 16 cores that other work kept busy. `fleet_2` had a pending column of the tariff, and `fleet_3` was suspended and stopped.
+`run_fleet_join` of `tests/operations/test_fleet_join.py` ran with `GimletParameters(scale=0.01, fleet_count=61, rides_per_vehicle=5, suspension_timeout_seconds=60)`,
+on SQLite, once before the hub and once at 1396ccd6. That is 77 nodes in separate directories, on 16 cores that other work kept busy. `fleet_2` had a pending column of the tariff, and `fleet_3` was suspended and stopped.
 
 | Step | Result |
 |---|---|
 | Files edited | The authority's, and those of `fleet_61`, `dispatcher_1`, `dispatcher_2` and `fleet_60` |
-| The publication | 2.6 s |
-| From its start until all groups of `fleet_61` were in effect | 11.4 s |
-| Tariff writes meanwhile | 74, all committed |
+| The publication | 2.6 s, 1.7 s |
+| From its start until all groups of `fleet_61` were in effect | 11.4 s, 7.9 s. The machine's other load differed, so this is no measure of the hub. |
+| Tariff writes meanwhile | 74 and 52, all committed |
 | Afterwards | A booking reached the fleet. An app lost its data directory and kept the fleet. `fleet_3` resumed, and wrote to it. |
 
 The dispatchers' and apps' initial rows already had that fleet's vehicles and rides, so only the tariff was copied.

@@ -24,10 +24,13 @@ from tests.support.load import submit_continuously
 from tests.support.mutations import generate_mutations
 from tests.support.proxies import create_node_context
 
+JOINER_MESSAGE_TYPES = (messages.GroupOffer, messages.DefinitionRequest)
+"""A joiner sends them before the receiver has consented."""
 GROUP_MESSAGE_TYPES = [
-    entry for entry in typing.get_args(messages.Message) if "group" in entry.__struct_fields__
+    entry
+    for entry in typing.get_args(messages.Message)
+    if "group" in entry.__struct_fields__ and entry not in JOINER_MESSAGE_TYPES
 ]
-GROUP_MESSAGE_TYPES.remove(messages.GroupOffer)  # A joiner sends it before the receiver has consented.
 
 
 def generate_value(value_type, generator):
@@ -35,6 +38,8 @@ def generate_value(value_type, generator):
     origin, arguments = typing.get_origin(value_type), typing.get_args(value_type)
     if origin in (types.UnionType, typing.Union):
         return generate_value(generator.choice(arguments), generator)
+    if origin is typing.Literal:
+        return generator.choice(arguments)
     if origin in (dict, Mapping):
         return dict(generate_value(list[tuple[arguments]], generator))
     if origin is Sequence:
@@ -113,6 +118,13 @@ def encode_stream(message):
 @pytest.mark.parametrize("message_type", GROUP_MESSAGE_TYPES)
 def test_message_about_another_group_closes_only_its_connection(cluster, message_type):
     message = structs.replace(generate_value(message_type, random.Random(1)), group="ab")
+    assert send_until_closed(cluster, "a", encode_stream(message)) == "c and a do not share group 'ab'"
+
+
+def test_unanimous_switch_of_another_group_closes_only_its_connection(cluster):
+    message = structs.replace(
+        generate_value(messages.SwitchRequest, random.Random(1)), group="ab", subject=""
+    )
     assert send_until_closed(cluster, "a", encode_stream(message)) == "c and a do not share group 'ab'"
 
 

@@ -1,9 +1,9 @@
 import pytest
 from msgspec import msgpack
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from dejima import certificates
-from dejima.config.launch import PeerLaunch, WitnessLaunch
+from dejima.config.launch import NodeLaunch, PeerLaunch, WitnessLaunch
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.publication import Node, Publication
 from dejima.server.publications import PublicationStore
@@ -115,8 +115,9 @@ def test_refusal_restores_the_last_other_files_that_were_in_effect(
 
 def test_publication_does_not_install_the_migration_of_a_replaced_reload(tmp_path):
     authority = certificates.create_authority("test")
+    witness_launch = create_launch(tmp_path, authority)
     launch = PeerLaunch(
-        **asdict(create_launch(tmp_path, authority)),
+        **{name: getattr(witness_launch, name) for name in NodeLaunch.__struct_fields__},
         peer=PeerConfig("a", "peer.toml", ()),
         database_url="sqlite:///a.db",
         mirror="none",

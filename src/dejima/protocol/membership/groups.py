@@ -203,8 +203,8 @@ class Groups:
                 return _INACTIVE
         raise ProtocolViolationError(f"{sender} and {self._roster.name} do not share group {name!r}")
 
-    def check_copy_partner(self, name: str, sender: str) -> None:
-        """Under standing consent `sender` may guess wrongly that this peer is a member, and is declined."""
+    def check_sender(self, name: str, sender: str) -> None:
+        """Like `get_common_group`. Under standing consent, either side may not know the members."""
         if name in self.states and not self.records[name].definition.has_standing_consent:
             self.get_common_group(name, sender)
 

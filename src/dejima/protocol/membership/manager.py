@@ -327,7 +327,7 @@ class Reconfiguration:
         return {
             messages.GroupOffer: self._wrap_handler(self._handle_offer),
             messages.DefinitionRequest: self._wrap_handler(self._admissions.handle_request),
-            messages.DefinitionReply: self._wrap_handler(self._negotiator.handle_definition),
+            messages.DefinitionReply: self._wrap_handler(self._handle_definition),
             messages.SwitchRequest: self._wrap_handler(self._handle_switch_request),
             messages.CopyRequest: self._wrap_handler(self._handle_copy_request),
             messages.CopyChunk: self._handle_chunk,
@@ -351,18 +351,24 @@ class Reconfiguration:
             self._record_earlier_members(offer.group, [sender])
         self._negotiator.handle_offer(sender, offer)
 
+    def _handle_definition(self, sender: str, reply: messages.DefinitionReply) -> None:
+        self._groups.check_sender(reply.group, sender)
+        self._negotiator.handle_definition(sender, reply)
+
     def _handle_switch_request(self, sender: str, request: SwitchRequest) -> None:
         proposal = self._negotiator.get_proposal(request.group, request.subject)
-        if not request.subject and (proposal is None or sender not in proposal.offers):
+        if request.subject:
+            self._groups.check_sender(request.group, sender)
+        elif proposal is None or sender not in proposal.offers:
             self._groups.get_common_group(request.group, sender)
         self._switches.handle_request(sender, request, proposal)
 
     def _handle_copy_request(self, sender: str, request: CopyRequest) -> None:
-        self._groups.check_copy_partner(request.group, sender)
+        self._groups.check_sender(request.group, sender)
         self._source.handle_request(sender, request)
 
     def _handle_chunk(self, sender: str, chunk: messages.CopyChunk) -> None:
-        self._groups.check_copy_partner(chunk.group, sender)
+        self._groups.check_sender(chunk.group, sender)
         self._receivers.handle_chunk(sender, chunk)
         self.suspensions.handle_chunk(sender, chunk)
 

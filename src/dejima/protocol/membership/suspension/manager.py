@@ -165,7 +165,7 @@ class Suspensions:
             self._activate()
 
     def _handle_catch_up_request(self, sender: str, request: messages.CatchUpRequest) -> None:
-        self._groups.check_copy_partner(request.group, sender)
+        self._groups.check_sender(request.group, sender)
         if self._fencing.is_current:
             self._source.handle_request(sender, request)
             self._activate()
