@@ -18,10 +18,11 @@ import pytest
 from dejima.tools import mysql, postgresql
 from dejima.tools.cluster import start_cluster, stop_cluster
 from dejima.tools.ports import allocate_ports
+from dejima.verification.bench.mysql_sql import convert_schema
 from tests.support.clusters import RunningCluster
 from tests.support.deployments import DeployedAlliance
 from tests.support.members import AuditedMember
-from tests.support.mysql import convert_schema, is_excluded
+from tests.support.mysql import is_excluded
 
 BACKENDS = ["sqlite", "postgresql", "mysql"]
 LOG_TAIL_LENGTH = 4000
@@ -76,7 +77,7 @@ def _print_logs(directory):
         print(f"--- {log_file}\n{log_file.read_text(errors='replace')[-LOG_TAIL_LENGTH:]}")
 
 
-def _manage_clusters(request, tmp_path_factory, postgresql_peers, default_worker_count):
+def _manage_clusters(request, tmp_path_factory, postgresql_peers, mysql_peers, default_worker_count):
     with ExitStack() as cleanup:
 
         def start_alliance(alliance, *, debug=True, deployed=False):
@@ -88,6 +89,11 @@ def _manage_clusters(request, tmp_path_factory, postgresql_peers, default_worker
             for name in alliance.peers.keys() & postgresql_peers if postgresql_peers else ():
                 alliance.peers[name]["database"] = request.getfixturevalue("create_postgresql_database")()
                 alliance.schemas[name] = alliance.schemas[name].replace("INTEGER PRIMARY", "SERIAL PRIMARY")
+            for name in alliance.peers.keys() & mysql_peers if mysql_peers else ():
+                server_directory = request.getfixturevalue("mysql_directory")
+                alliance.peers[name]["database"] = mysql.create_member_database(server_directory, uuid4().hex)
+                schema = alliance.schemas[name].replace("INTEGER PRIMARY", "INTEGER AUTO_INCREMENT PRIMARY")
+                alliance.schemas[name] = convert_schema(schema)
             for peer in () if deployed or isinstance(alliance, Path) else alliance.peers.values():
                 peer.setdefault("http_workers", default_worker_count)
                 peer.setdefault("trial_workers", default_worker_count)
@@ -109,15 +115,19 @@ def _manage_clusters(request, tmp_path_factory, postgresql_peers, default_worker
 
 
 @pytest.fixture
-def start_alliance(request, tmp_path_factory, postgresql_peers, default_worker_count):
+def start_alliance(request, tmp_path_factory, postgresql_peers, mysql_peers, default_worker_count):
     """A function that starts an alliance and returns its `RunningCluster`, which ends with the test."""
-    yield from _manage_clusters(request, tmp_path_factory, postgresql_peers, default_worker_count)
+    yield from _manage_clusters(
+        request, tmp_path_factory, postgresql_peers, mysql_peers, default_worker_count
+    )
 
 
 @pytest.fixture(scope="module")
-def start_module_alliance(request, tmp_path_factory, postgresql_peers, default_worker_count):
+def start_module_alliance(request, tmp_path_factory, postgresql_peers, mysql_peers, default_worker_count):
     """Like `start_alliance`, for a cluster that the tests of one module share."""
-    yield from _manage_clusters(request, tmp_path_factory, postgresql_peers, default_worker_count)
+    yield from _manage_clusters(
+        request, tmp_path_factory, postgresql_peers, mysql_peers, default_worker_count
+    )
 
 
 @pytest.fixture(scope="session")
@@ -166,6 +176,12 @@ def mysql_url(mysql_directory):
 @pytest.fixture(scope="module")
 def postgresql_peers(request):
     """The peers that `start_alliance` moves to PostgreSQL. `ON_MIXED_DATABASES` parametrizes this."""
+    return getattr(request, "param", ())
+
+
+@pytest.fixture(scope="module")
+def mysql_peers(request):
+    """Like `postgresql_peers`. Their databases have the server's default collation, which ignores case."""
     return getattr(request, "param", ())
 
 

@@ -58,7 +58,7 @@ SINGLE_DATABASE_MODULES = {
         "tools.scratch_sqlite",
         "verification.simulation",
     ),
-    "mysql": ("tools.mysql",),
+    "mysql": ("tools.mysql", "tools.scratch_mysql"),
     "postgresql": (
         # The relay, the service that it calls, and the workers that run it and the trials.
         *("frontends.postgresql_relay", "runtime.service", "server.service", "server.workers"),

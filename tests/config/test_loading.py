@@ -129,7 +129,7 @@ def test_alliance_error_names_file_key_cause_and_fix(tmp_path, old, new, expecte
         (SHARE.replace("on_insert", "datalog"), "shares[0].view", "datalog replaces view"),
         (SHARE.replace('"Reject"', '" "'), "shares[0].on_insert", "empty"),
         (SHARE.replace('message = "refused"', ""), "shares[0].reject[0].message", "missing"),
-        (f'database = "mysql://user:secret@host/name"\n{SHARE}', "database", "sqlite:///FILE"),
+        (f'database = "oracle://user:secret@host/name"\n{SHARE}', "database", "sqlite:///FILE"),
         (f'mirror = "backup:740000"\n{SHARE}', "mirror", "host:port"),
         (f"http_workers = -1\n{SHARE}", "http_workers", "from 0 to 16"),
         (f'name = "app"\n{SHARE}', "name", "unknown key"),

@@ -24,26 +24,27 @@ import psycopg
 
 from dejima.backends.connect import open_database
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
-from dejima.errors import ConfigurationError
+from dejima.errors import ConfigurationError, StorageError
 from tests.generators import step_plans
 from tests.generators.bulk_writes import ChainComparison
 from tests.generators.random_sql import (
     CANONICAL_VALUES,
-    DECLARED_TYPES,
     KEYS,
     TABLES,
     Query,
     SqlGenerator,
     format_literal,
+    list_declared_types,
 )
 from tests.generators.runner import run_generator
 from tests.support.alliances import AllianceBuilder
+from tests.support.clusters import connect_database
 
 VIEW_COUNT = 6
 TRANSACTION_COUNT = 150
 WRITABLE_VIEW = "writable"
 
-_DATABASE_ERRORS = (apsw.Error, psycopg.Error)
+_DATABASE_ERRORS = (apsw.Error, psycopg.Error, StorageError)
 _ORDERED_TYPES = ("integer", "float", "decimal", "date", "timestamp")
 
 
@@ -109,7 +110,9 @@ class Comparison:
     def __init__(self, case):
         self._case = case
         self._random = random = case.random
-        self._dialects = {name: random.choice(list(DECLARED_TYPES)) for name in "ab"}
+        self._dialects = {name: random.choice(["sqlite", "postgres"]) for name in "ab"}
+        for name in random.choice(["a", "a", "ab", "b"]) if case.get_mysql_directory else ():
+            self._dialects[name] = "mysql"
         self._dialect = self._dialects["a"]
         self._generator = SqlGenerator(random, self._dialect)
         self._plain = self._connect_plain_database()
@@ -127,10 +130,22 @@ class Comparison:
             name: keep_json_as_text(case.cleanup.enter_context(self._cluster.connect_database(name)))
             for name in "ab"
         }
-        session = psycopg.connect(self._cluster.manifest.peers["a"].sql_url, autocommit=True)
-        self._session = keep_json_as_text(case.cleanup.enter_context(closing(session)))
+        if self._dialect != "mysql":
+            session = psycopg.connect(self._cluster.manifest.peers["a"].sql_url, autocommit=True)
+            self._session = keep_json_as_text(case.cleanup.enter_context(closing(session)))
+
+    def _create_database(self):
+        if self._dialect == "sqlite":
+            return f"sqlite:///{self._case.directory}/scratch.db"
+        is_mysql = self._dialect == "mysql"
+        return self._case.create_mysql_database() if is_mysql else self._case.create_postgresql_database()
 
     def _connect_plain_database(self):
+        if self._dialect == "mysql":
+            from dejima.backends.mysql.installation import run_script
+
+            run_script(url := self._create_database(), self._generator.schema)
+            return self._case.cleanup.enter_context(connect_database(url))
         if self._dialect == "sqlite":
             connection = apsw.Connection(":memory:")
             connection.execute("PRAGMA foreign_keys = ON")
@@ -146,12 +161,7 @@ class Comparison:
         )
         types = [column.type for column in self._shared_columns]
         views = {WRITABLE_VIEW: Query(f"SELECT id{outputs} FROM {self._table}", types)}
-        is_sqlite = self._dialect == "sqlite"
-        url = (
-            f"sqlite:///{self._case.directory}/scratch.db"
-            if is_sqlite
-            else self._case.create_postgresql_database()
-        )
+        url = self._create_database()
         for index in range(VIEW_COUNT):
             view = self._generator.generate_query()
             if self._is_view_supported(view, url):
@@ -174,11 +184,11 @@ class Comparison:
         return True
 
     def _start_alliance(self):
-        declared_types = DECLARED_TYPES[self._dialects["b"]]
+        list_types = partial(list_declared_types, self._dialects["b"])
         alliance = AllianceBuilder().add_peer("a", self._generator.schema).add_peer("b", "")
         for name, view in self._views.items():
             columns = name_columns(view)
-            definitions = ", ".join(f"{column} {declared_types[each][0]}" for column, each in columns.items())
+            definitions = ", ".join(f"{column} {list_types(each)[0]}" for column, each in columns.items())
             alliance.schemas["b"] += f"CREATE TABLE {name} ({definitions}, PRIMARY KEY (id));\n"
             share = {"view": view.sql}
             if name != WRITABLE_VIEW:
@@ -188,12 +198,15 @@ class Comparison:
                 share["reject"] = [{"when": f"new.{column} < old.{column}", "message": "the value decreases"}]
             alliance.add_group("g", {"a": share, "b": f"SELECT * FROM {name}"}, table=name, columns=columns)
         return self._case.start_alliance(
-            alliance, [name for name in "ab" if self._dialects[name] == "postgres"]
+            alliance,
+            *([name for name in "ab" if self._dialects[name] == each] for each in ("postgres", "mysql")),
         )
 
     def compare_transaction(self):
         """Run one random transaction through the peers and on the plain database."""
         route = self._random.choice(["http"] * 3 + ["sql port", "putback"])
+        if route == "sql port" and self._dialect == "mysql":
+            route = "http"
         if route == "putback":
             while not (write := self._prepare_incoming_write()):
                 self._case.counts["putback without a specified outcome"] += 1
@@ -368,6 +381,8 @@ def run_case(case):
     for _ in range(TRANSACTION_COUNT):
         comparison.compare_transaction()
     case.cleanup.close()
+    if case.get_mysql_directory:  # The other comparisons need foreign-key actions, or PostgreSQL.
+        return
     chain = ChainComparison(case)
     for _ in range(chain.step_count):
         chain.compare_step()
@@ -379,4 +394,4 @@ def run_case(case):
 
 if __name__ == "__main__":
     logging.disable(logging.WARNING)  # The test client logs each refusal, and many are expected.
-    run_generator(run_case, __doc__)
+    run_generator(run_case, __doc__, supports_mysql=True)

@@ -51,6 +51,18 @@ DECLARED_TYPES = {
         "uuid": ["uuid"],
         "json": ["jsonb"],
     },
+    "mysql": {
+        "integer": ["bigint", "int", "smallint"],
+        "float": ["double"],
+        "decimal": ["decimal(40, 20)", "decimal(8, 2)"],
+        "text": ["varchar(400) COLLATE $exact", "varchar(40)", "varchar(40) COLLATE utf8mb4_bin", "char(4)"],
+        "boolean": ["boolean"],
+        "bytes": ["varbinary(40)"],
+        "date": ["date"],
+        "timestamp": ["datetime(6)", "timestamp(6) NULL", "datetime"],
+        "uuid": ["char(36)"],
+        "json": ["json"],
+    },
 }
 """The first declaration of each shared type holds all its values exactly."""
 
@@ -87,11 +99,31 @@ _DIALECT_EXPRESSIONS = {
         "date": ["{date} + 1"],
         "timestamp": ["{timestamp} + interval '90 minutes'"],
     },
+    "mysql": {
+        "integer": [
+            "CAST({decimal} AS SIGNED)",
+            "greatest({integer}, {integer})",
+            "datediff({date}, {date})",
+        ],
+        "decimal": ["{integer} / 64"],
+        "text": ["hex({bytes})", "concat({text}, {integer})", "if({boolean}, 'y', {text})"],
+        "boolean": ["{text} LIKE 'a%'", "{decimal} > {integer}", "{integer} <=> {integer}"],
+        "date": ["{date} + INTERVAL 1 DAY"],
+        "timestamp": ["{timestamp} + INTERVAL 90 MINUTE"],
+    },
 }
 _COMPARISONS = [
     *("{0} = {0}", "{0} = {0}", "{0} <> {0}", "{0} < {0}", "{0} >= {0}", "{0} IS NULL", "{0} IN ({0}, {0})"),
     *("{0} BETWEEN {0} AND {0}", "{0} IS DISTINCT FROM {0}"),
 ]
+_MYSQL_FORMS = {
+    "{integer} / nullif({integer}, 0)": "{integer} DIV nullif({integer}, 0)",
+    "{integer} & 6": "CAST({integer} & 6 AS SIGNED)",
+    "CAST({integer} AS text)": "CAST({integer} AS CHAR)",
+    "{0} IS DISTINCT FROM {0}": "NOT {0} <=> {0}",
+}
+_MYSQL_CASTS = {"float": "DOUBLE", "decimal": "DECIMAL(10, 2)", "date": "DATE", "timestamp": "DATETIME(6)"}
+MYSQL_PRELUDE = "SET sql_mode = CONCAT(@@sql_mode, ',PIPES_AS_CONCAT,NO_BACKSLASH_ESCAPES');"
 _CONDITIONALS = ["coalesce({0}, {0})", "nullif({0}, {0})", "CASE WHEN {{boolean}} THEN {0} ELSE {0} END"]
 _POSTGRES_PRELUDE = """
 CREATE COLLATION case_insensitive (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
@@ -113,9 +145,28 @@ class Query(NamedTuple):
     """The shared type of each result column."""
 
 
+def list_declared_types(dialect, type_name):
+    types = DECLARED_TYPES[dialect][type_name]
+    if dialect != "mysql":
+        return types
+    from dejima.tools import mysql
+
+    return [
+        each.replace("$exact", "utf8mb4_nopad_bin" if mysql.is_mariadb() else "utf8mb4_0900_bin")
+        for each in types
+    ]
+
+
+def convert_value(value, dialect):
+    """MariaDB reads no offset in a timestamp."""
+    is_timestamp = dialect == "mysql" and isinstance(value, str) and value[-6:] in ("+00:00", "+03:00")
+    return value[:-6] if is_timestamp else value
+
+
 def format_literal(value, dialect):
+    value = convert_value(value, dialect)
     if isinstance(value, bytes):
-        return f"x'{value.hex()}'" if dialect == "sqlite" else f"CAST('\\x{value.hex()}' AS bytea)"
+        return f"x'{value.hex()}'" if dialect != "postgres" else f"CAST('\\x{value.hex()}' AS bytea)"
     if isinstance(value, str):
         return "'" + value.replace("'", "''") + "'"
     return "NULL" if value is None else f"({value})" if value < 0 else str(value)
@@ -137,7 +188,7 @@ class SqlGenerator:
         self.parameters = None
         """If it is a dict, some values are added to it and generated as `:name`."""
         self.columns = {}
-        statements = [_POSTGRES_PRELUDE] if dialect == "postgres" else []
+        statements = {"postgres": [_POSTGRES_PRELUDE], "mysql": [MYSQL_PRELUDE]}.get(dialect, [])
         statements += map(self._generate_table, TABLES)
         statements += ["CREATE TABLE audit (event text, row_id bigint, value text);"]
         statements += [
@@ -155,8 +206,11 @@ class SqlGenerator:
             f"REFERENCES {parent} ON DELETE {random.choice(actions)} ON UPDATE {random.choice(actions)}"
         )
         reference += random.choice(["", "", " DEFERRABLE INITIALLY DEFERRED"])
+        is_mysql = self.dialect == "mysql"
+        if is_mysql:  # A peer refuses a write that would cause an action.
+            reference = f", FOREIGN KEY (parent) REFERENCES {parent} (id)"
         definitions = [
-            f"id {random.choice(['integer', 'bigint'])} NOT NULL PRIMARY KEY",
+            f"id {'bigint' if is_mysql else random.choice(['integer', 'bigint'])} NOT NULL PRIMARY KEY",
             f"parent bigint {reference if random.random() < (0.2 if parent == table else 0.8) else ''}",
         ]
         columns = self.columns[table] = [Column("id", "integer", is_unique=True), Column("parent", "integer")]
@@ -165,21 +219,25 @@ class SqlGenerator:
             constraint = random.choice(
                 [*[""] * 12, "UNIQUE", f"NOT NULL DEFAULT {default}", f"DEFAULT {default}"]
             )
+            if is_mysql and type_name in ("json", "timestamp"):
+                constraint = ""
             columns.append(Column(f"c{index}", type_name, constraint == "UNIQUE"))
             definitions.append(
-                f"c{index} {random.choice(DECLARED_TYPES[self.dialect][type_name])} {constraint}"
+                f"c{index} {random.choice(list_declared_types(self.dialect, type_name))} {constraint}"
             )
         if random.random() < 0.3:
             definitions.append("doubled bigint GENERATED ALWAYS AS (c0 * 2) STORED")
         definitions.append("CHECK (c0 <> 13 AND length(c1) < 30)")
         suffix = " WITHOUT ROWID" if self.dialect == "sqlite" and random.random() < 0.3 else ""
-        indexed = ", ".join(column.name for column in random.sample(columns[1:], random.randint(1, 2)))
+        candidates = [each for each in columns[1:] if not (is_mysql and each.type == "json")]
+        indexed = ", ".join(column.name for column in random.sample(candidates, random.randint(1, 2)))
         sql = f"CREATE TABLE {table} ({', '.join(definitions)}){suffix};"
         return f"{sql}\nCREATE INDEX {table}_i ON {table} ({indexed});"
 
     def _generate_trigger(self, number):
         random = self.random
         table, event = random.choice(TABLES), random.choice(["INSERT", "UPDATE", "UPDATE OF c0", "DELETE"])
+        event = event.removesuffix(" OF c0") if self.dialect == "mysql" else event
         row = "old" if event == "DELETE" else "new"
         scope = {row: table}
         condition = f"{row}.id = {random.choice(KEYS)} AND {self.generate_expression('boolean', scope)}"
@@ -189,13 +247,15 @@ class SqlGenerator:
                 f"UPDATE tally SET total = total + coalesce({self.generate_expression('integer', scope)}, 1)",
                 f"SELECT RAISE(ABORT, 'refused') WHERE {condition}"
                 if self.dialect == "sqlite"
+                else f"IF ({condition}) THEN SIGNAL SQLSTATE '45000'; END IF"
+                if self.dialect == "mysql"
                 else f"IF ({condition}) THEN RAISE 'refused'; END IF",
             ]
         )
         header = (
             f"CREATE TRIGGER r{number} {random.choice(['BEFORE', 'AFTER'])} {event} ON {table} FOR EACH ROW"
         )
-        if self.dialect == "sqlite":
+        if self.dialect != "postgres":
             return f"{header} BEGIN {body}; END;"
         function = f"CREATE FUNCTION r{number}() RETURNS trigger LANGUAGE plpgsql"
         return f"{function} AS $$ BEGIN {body}; RETURN {row}; END $$;\n{header} EXECUTE FUNCTION r{number}();"
@@ -209,7 +269,7 @@ class SqlGenerator:
         if self.parameters is None or self.random.random() < 0.5:
             return format_literal(value, self.dialect)
         name = f"p{len(self.parameters)}"
-        self.parameters[name] = value
+        self.parameters[name] = convert_value(value, self.dialect)
         return f":{name}"
 
     def _generate_key(self):
@@ -228,6 +288,8 @@ class SqlGenerator:
             if names and random.random() < 0.7:
                 return random.choice(names)
             value = self.generate_value(type_name)
+            if self.dialect == "mysql":
+                return f"CAST({value} AS {_MYSQL_CASTS[type_name]})" if type_name in _MYSQL_CASTS else value
             return (
                 value
                 if self.dialect == "sqlite"
@@ -239,9 +301,13 @@ class SqlGenerator:
         ]
         forms += [random.choice(_CONDITIONALS).format(f"{{{type_name}}}")]
         if type_name == "boolean":
-            forms += [form.format(f"{{{self._choose_type(scope)}}}") for form in _COMPARISONS * 2]
+            comparisons = map(self._convert_form, _COMPARISONS * 2)
+            forms += [form.format(f"{{{self._choose_type(scope)}}}") for form in comparisons]
         operands = _Operands(generate=lambda name: self.generate_expression(name, scope, depth - 1))
-        return f"({random.choice(forms).format_map(operands)})"
+        return f"({self._convert_form(random.choice(forms)).format_map(operands)})"
+
+    def _convert_form(self, form):
+        return _MYSQL_FORMS.get(form, form) if self.dialect == "mysql" else form
 
     def _choose_type(self, scope):
         return self.random.choice([column.type for table in scope.values() for column in self.columns[table]])
@@ -249,6 +315,8 @@ class SqlGenerator:
     def _generate_filter(self, scope):
         random = self.random
         alias, other = random.choice(list(scope)), random.choice(TABLES)
+        if other == alias and self.dialect == "mysql":  # The plain database cannot read a write's target.
+            other = TABLES[TABLES.index(other) - 1]
         column = random.choice(self.columns[scope[alias]])
         inner = f"FROM {other} s WHERE {self.generate_expression('boolean', {'s': other}, 1)}"
         negation = random.choice(["", "NOT "])
@@ -334,7 +402,8 @@ class SqlGenerator:
                 return Query(f"{sql} WHEN NOT MATCHED THEN INSERT (id) VALUES (k)", [])
             case "copy":
                 sql = f"INSERT INTO audit SELECT 'copied', id / 2, count(*) FROM {table} WHERE {condition}"
-                return Query(f"{sql} GROUP BY id / 2", [])
+                sql += " GROUP BY id / 2"
+                return Query(sql.replace("id / 2", "id DIV 2") if self.dialect == "mysql" else sql, [])
             case "insert":
                 sql = self._generate_insert(table)
             case "update":
@@ -342,6 +411,8 @@ class SqlGenerator:
             case _:
                 sql = f"DELETE FROM {table} WHERE {condition}"
         returned = random.sample(self.columns[table], random.choice([0, 0, 2]))
+        if self.dialect == "mysql":  # The plain database lacks RETURNING.
+            return Query(sql, [])
         sql += f" RETURNING {', '.join(column.name for column in returned)}" if returned else ""
         return Query(sql, [column.type for column in returned])
 
@@ -353,6 +424,9 @@ class SqlGenerator:
             for each in columns
         ]
         sql = f"INTO {table} ({', '.join(each.name for each in columns)}) VALUES ({', '.join(values)})"
+        if self.dialect == "mysql":
+            upsert = f"INSERT {sql} ON DUPLICATE KEY UPDATE c0 = VALUES(c0), c3 = VALUES(c3)"
+            return random.choice([f"INSERT {sql}", f"REPLACE {sql}", upsert])
         forms = [f"INSERT {sql}", f"INSERT {sql} ON CONFLICT DO NOTHING"]
         forms.append(f"INSERT {sql} ON CONFLICT (id) DO UPDATE SET c0 = excluded.c0, c3 = excluded.c3")
         return random.choice(
@@ -366,7 +440,7 @@ class SqlGenerator:
         for name, type_name, _ in self.random.sample(columns, self.random.randint(1, 2)):
             if name in ("id", "parent"):
                 value = self._generate_key()
-            elif self.random.random() < 0.5:
+            elif self.random.random() < 0.5 or (assignments and self.dialect == "mysql"):
                 value = self.generate_value(type_name)
             else:
                 value = self.generate_expression(type_name, {table: table})

@@ -7,6 +7,7 @@ manual's steps. No command may erase a log that a corrected database can replay.
 
 import itertools
 import logging
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -49,13 +50,22 @@ class RecoveryRun:
 
     def __init__(self, case):
         self.case, self.random = case, case.random
-        self.uses_postgresql = self.random.random() < 0.4
+        self.uses_mysql = bool(case.get_mysql_directory)
+        self.uses_postgresql = self.random.random() < 0.4 and not self.uses_mysql
+        self.uses_server = self.uses_postgresql or self.uses_mysql
         alliance = create_item_alliance(*self.random.choice([["ab"], ["ab", "bc"], ["ab", "ac"]]))
-        alliance.schemas["a"] += PRIVATE_SCHEMA
+        alliance.schemas["a"] += (
+            PRIVATE_SCHEMA.replace("body TEXT", "body LONGTEXT") if self.uses_mysql else PRIVATE_SCHEMA
+        )
         if mirror := self.random.choice([None, None, "none", f"127.0.0.1:{allocate_ports(1)[0]}"]):
             alliance.peers["a"]["mirror"] = mirror
         self.alliance = alliance
-        self.cluster = case.start_alliance(alliance, "a" if self.uses_postgresql else "")
+        self.cluster = case.start_alliance(
+            alliance,
+            "a" * self.uses_postgresql + "c" * (self.uses_mysql and "c" in alliance.peers),
+            "a" * self.uses_mysql,
+        )
+        self.migrate_online = self.crash_server if self.uses_mysql else self.migrate_online
         manifest = self.cluster.manifest
         witness, *self.other_witnesses = manifest.witnesses
         self.nodes = [name for name in ("a", "a.mirror", witness) if name in manifest.nodes]
@@ -86,7 +96,7 @@ class RecoveryRun:
         self.log_step(state)
         if state != "ready":
             current = {name for name, age in ages.items() if age == "current"}
-            has_database = "database" in current or ("mirror" in current and not self.uses_postgresql)
+            has_database = "database" in current or ("mirror" in current and not self.uses_server)
             assert not (has_database and current & {"log", "mirror"}), f"a is {state} with {ages}"
             self.repair_peer(ages, state)
         self.has_whole_log &= {ages["log"], ages.get("mirror", "current")} == {"current"}
@@ -134,6 +144,21 @@ class RecoveryRun:
     def restart_peer(self):
         self.cluster.kill_node("a")
         self.cluster.start_node("a")
+
+    def crash_server(self):
+        """This replaces `migrate_online`, which a MySQL member refuses. The peer keeps running."""
+        from dejima.tools import mysql
+
+        key = f"key-{next(self.numbers)}"
+        self.item_ids_by_key["b", key] = 2
+        with ThreadPoolExecutor() as pool:
+            pool.submit(
+                self.cluster.submit_transaction, "b", INCREMENT.format(2), idempotency_key=key, timeout_ms=200
+            )
+            time.sleep(self.random.random() * 0.02)
+            mysql.stop_server(self.case.get_mysql_directory(), signal.SIGKILL)
+        mysql.ensure_server(self.case.get_mysql_directory(), mysql.SCRATCH_SETTINGS)
+        self.write_shared()
 
     def migrate_online(self):
         """Also number the notes in scan order, which a direct index has changed without a log record."""
@@ -202,7 +227,7 @@ class RecoveryRun:
         self.snapshots.append({name: part.save_copy(prefix / name) for name, part in self.parts.items()})
         for name in self.nodes:
             self.cluster.resume_node(name)
-        if not self.uses_postgresql and self.random.random() < 0.5:
+        if not self.uses_server and self.random.random() < 0.5:
             self.backups.append(prefix / "backup")
             self.run_tool("peer", "backup", self.cluster.directory, "a", self.backups[-1])
 
@@ -285,7 +310,7 @@ class RecoveryRun:
     def repair_peer(self, ages, state):
         """Follow the manual: restore a lost database, correct its columns, and only then resynchronize."""
         has_database = ages["database"] != "empty"
-        if not has_database and (self.backups or (self.uses_postgresql and self.snapshots)):
+        if not has_database and (self.backups or (self.uses_server and self.snapshots)):
             self.cluster.stop_node("a")
             if state == "exited" and self.can_replay_log(ages):
                 self.check_refusal("resynchronize")
@@ -326,6 +351,9 @@ class RecoveryRun:
                 if self.uses_postgresql:
                     sql = "SELECT attname FROM pg_attribute WHERE attrelid = 'note'::regclass AND attnum > 0"
                     sql += " AND NOT attisdropped ORDER BY attnum"
+                if self.uses_mysql:
+                    sql = "SELECT column_name FROM information_schema.columns WHERE table_schema = DATABASE()"
+                    sql += " AND table_name = 'note' ORDER BY ordinal_position"
                 (dropped,) = connection.execute(sql).fetchall()[1]
             self.execute_directly(self.offline_scripts_by_dropped_column[dropped])
             self.log_step("offline migration repeated")
@@ -392,4 +420,4 @@ def run_case(case):
 
 if __name__ == "__main__":
     logging.disable(logging.WARNING)  # Refusals are expected.
-    run_generator(run_case, __doc__)
+    run_generator(run_case, __doc__, supports_mysql=True)

@@ -31,7 +31,7 @@ from tests.support.clusters import RunningCluster
 class Case:
     """The resources of one seed. `cleanup` releases them when the generator returns."""
 
-    def __init__(self, seed, directory, cleanup, counts, get_server_directory):
+    def __init__(self, seed, directory, cleanup, counts, get_server_directory, get_mysql_directory=None):
         self.seed = seed
         self.random = Random(seed)
         self.directory = directory
@@ -39,6 +39,13 @@ class Case:
         self.counts = counts
         """The coverage of the whole run by label, for the summary."""
         self._get_server_directory = get_server_directory
+        self.get_mysql_directory = get_mysql_directory
+        """Set with --mysql. It returns the directory of a running server, which all cases share."""
+
+    def create_mysql_database(self):
+        from dejima.tools import mysql
+
+        return mysql.create_member_database(self.get_mysql_directory(), uuid4().hex)
 
     def create_postgresql_database(self):
         """Return the URL of an empty database on a server without fsync, which all cases share."""
@@ -46,10 +53,12 @@ class Case:
         self.cleanup.callback(_drop_database, url)
         return url
 
-    def start_alliance(self, alliance, postgresql_peers=()):
+    def start_alliance(self, alliance, postgresql_peers=(), mysql_peers=()):
         """Start an `AllianceBuilder` with `postgresql_peers` on PostgreSQL. Return its `RunningCluster`."""
         for name in postgresql_peers:
             alliance.peers[name]["database"] = self.create_postgresql_database()
+        for name in mysql_peers:
+            alliance.peers[name]["database"] = self.create_mysql_database()
         directory = alliance.write_directory(Path(tempfile.mkdtemp(prefix="alliance-", dir=self.directory)))
         self.cleanup.callback(stop_cluster, directory, signal.SIGKILL)
         start_cluster(directory)
@@ -62,13 +71,16 @@ def _drop_database(url):
         connection.execute(f"DROP DATABASE IF EXISTS {name} WITH (FORCE)")
 
 
-def run_generator(run_case, description):
+def run_generator(run_case, description, *, supports_mysql=False):
     """Call `run_case` for consecutive seeds, print a summary, and exit with status 1 if any seed failed."""
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--seed", type=int, default=0, help="the first seed")
     parser.add_argument(
         "--duration", type=float, default=0, help="start seeds for this many seconds; by default, only one"
     )
+    parser.set_defaults(mysql=False)
+    if supports_mysql:
+        parser.add_argument("--mysql", action="store_true", help="put a member of each seed on MySQL")
     arguments = parser.parse_args()
     os.environ["DEJIMA_DEBUG"] = "1"
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -82,11 +94,21 @@ def run_generator(run_case, description):
             resources.callback(postgresql.stop_server, directory, "immediate")
             return directory
 
+        @cache
+        def get_mysql_directory():
+            from dejima.tools import mysql
+
+            directory = Path(resources.enter_context(tempfile.TemporaryDirectory(prefix="dejima-mysql-")))
+            resources.callback(mysql.stop_server, directory, signal.SIGKILL)
+            mysql.ensure_server(directory, mysql.SCRATCH_SETTINGS)
+            return directory
+
+        servers = get_server_directory, get_mysql_directory if arguments.mysql else None
         for seed in itertools.count(arguments.seed):
             directory = Path(tempfile.mkdtemp(prefix=f"dejima-seed-{seed}-"))
             try:
                 with ExitStack() as cleanup:
-                    run_case(Case(seed, directory, cleanup, counts, get_server_directory))
+                    run_case(Case(seed, directory, cleanup, counts, *servers))
             except Exception:
                 failed_seeds.append(seed)
                 print(f"FAIL {seed=}, files in {directory}\n{traceback.format_exc()}", flush=True)

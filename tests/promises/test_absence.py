@@ -9,7 +9,7 @@ import pytest
 
 from dejima.errors import DejimaError
 from dejima.server.service import MAX_PROBE_WAIT_SECONDS, PROBE_INTERVAL_SECONDS
-from tests.support.alliances import ON_MIXED_DATABASES, AllianceBuilder, create_item_alliance
+from tests.support.alliances import WITH_MYSQL_PARTNER, AllianceBuilder, create_item_alliance
 from tests.support.clusters import run_command, wait_until
 
 RIDES = "CREATE TABLE ride (id INTEGER PRIMARY KEY, value BIGINT);"
@@ -52,7 +52,7 @@ def list_booked_fleets(cluster):
     return [fleet for (fleet,) in rows]
 
 
-@ON_MIXED_DATABASES
+@WITH_MYSQL_PARTNER
 @pytest.mark.parametrize("clause", [ANY_VEHICLE, FIRST_PRESENT_VEHICLE], ids=["skip_locked", "ordered"])
 def test_bookings_avoid_a_stopped_fleet(start_alliance, clause):
     cluster = start_alliance(create_alliance(clause))
@@ -107,7 +107,7 @@ def evict_member(cluster, alliance, name):
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-@ON_MIXED_DATABASES
+@WITH_MYSQL_PARTNER
 def test_vehicle_of_an_evicted_fleet_is_not_booked_until_it_is_released(start_alliance):
     cluster = start_alliance(alliance := create_alliance(ANY_VEHICLE))
     cluster.kill_node("f")

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from tests.support.alliances import ON_MIXED_DATABASES, create_item_alliance
+from tests.support.alliances import WITH_MYSQL_PARTNER, create_item_alliance
 
 CAPPED_UPDATE = (
     "UPDATE item SET value = CASE WHEN new.value > 100 THEN 100 ELSE new.value END WHERE id = old.id"
@@ -38,7 +38,7 @@ def test_http_reply_has_the_clients_row_and_the_amended_row(start_alliance, alli
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result precedes the amendment")
-@ON_MIXED_DATABASES
+@WITH_MYSQL_PARTNER
 def test_returning_on_the_sql_port_shows_the_amended_row(start_alliance, alliance):
     cluster = start_alliance(alliance)
     with psycopg.connect(cluster.manifest.peers["a"].sql_url) as connection:

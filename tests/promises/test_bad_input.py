@@ -4,13 +4,15 @@ import apsw
 import psycopg
 import pytest
 
-from tests.support.alliances import ON_MIXED_DATABASES, create_item_alliance
+from dejima.backends.mysql.errors import ServerError
+from tests.support.alliances import ON_ALL_DATABASES, create_item_alliance
 
-pytestmark = ON_MIXED_DATABASES
+pytestmark = ON_ALL_DATABASES
 
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 POSTGRESQL_COLUMNS = """SELECT table_name, column_name FROM information_schema.columns
 WHERE table_schema = 'public' ORDER BY 1, 2"""
+MYSQL_COLUMNS = POSTGRESQL_COLUMNS.replace("'public'", "DATABASE()")
 
 
 @pytest.fixture(scope="module")
@@ -19,14 +21,18 @@ def module_cluster(start_module_alliance):
 
 
 @pytest.fixture
-def cluster(module_cluster, postgresql_peers):
+def cluster(module_cluster, postgresql_peers, mysql_peers):
+    schema_queries = dict.fromkeys(postgresql_peers, POSTGRESQL_COLUMNS) | dict.fromkeys(
+        mysql_peers, MYSQL_COLUMNS
+    )
+
     def read_state():
         return [
             module_cluster.query_database(peer, sql)
             for peer in "ab"
             for sql in (
                 "SELECT * FROM item ORDER BY id",
-                POSTGRESQL_COLUMNS if peer in postgresql_peers else "SELECT sql FROM sqlite_schema",
+                schema_queries.get(peer, "SELECT sql FROM sqlite_schema"),
             )
         ]
 
@@ -68,7 +74,7 @@ def test_invalid_sql_is_refused(cluster, sql):
     assert cluster.send_request("a", "POST", "/v1/query", json={"sql": sql}).status_code == 400
 
 
-def test_protocol_tables_are_inaccessible(cluster, postgresql_peers):
+def test_protocol_tables_are_inaccessible(cluster, postgresql_peers, mysql_peers):
     names_sql = (
         """SELECT 'dejima_internal.' || tablename, '"dejima_internal".' || upper(tablename)
         FROM pg_tables WHERE schemaname = 'dejima_internal'"""
@@ -76,6 +82,10 @@ def test_protocol_tables_are_inaccessible(cluster, postgresql_peers):
         else """SELECT name, 'main."' || upper(name) || '"'
         FROM sqlite_schema WHERE type = 'table' AND name NOT IN ('item', 'dejima_absent_member')"""
     )
+    if mysql_peers:
+        names_sql = """SELECT table_name, table_schema || '.`' || table_name || '`'
+        FROM information_schema.tables WHERE table_schema = DATABASE()
+        AND table_name NOT IN ('item', 'dejima_absent_member')"""
     tables = cluster.query_database("a", names_sql)
     assert tables
     for table, quoted_table in tables:
@@ -119,5 +129,5 @@ def test_token_of_another_peer_is_unauthorized(cluster):
 
 
 def test_write_that_bypasses_the_peer_is_refused(cluster):
-    with pytest.raises((apsw.Error, psycopg.Error), match="peer"):
+    with pytest.raises((apsw.Error, psycopg.Error, ServerError), match="peer"):
         cluster.query_database("a", INCREMENT)

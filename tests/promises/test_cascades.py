@@ -4,9 +4,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.support.alliances import ITEM_VIEW, ON_MIXED_DATABASES, AllianceBuilder, create_item_alliance
+from tests.support.alliances import ITEM_VIEW, AllianceBuilder, create_item_alliance, parametrize_databases
 
-pytestmark = ON_MIXED_DATABASES
+pytestmark = parametrize_databases("ab")
 
 TOTAL_SCHEMA = "CREATE TABLE total (id INTEGER PRIMARY KEY, amount INTEGER); INSERT INTO total VALUES (1, 0);"
 ADDING_PUTBACK = """
@@ -50,7 +50,8 @@ def test_p5_overlapping_cycles_run_each_putback_once(start_alliance):
     }
     assert cluster.query_all_peers("SELECT amount FROM total") == expected_totals
     expected_sum = sum(amount for _, _, amount in writes)
-    assert get_distinct_results(cluster, "SELECT sum(value) FROM item") == {((expected_sum,),)}
+    sums = get_distinct_results(cluster, "SELECT sum(value) FROM item")
+    assert {int(total) for ((total,),) in sums} == {expected_sum}
     cluster.assert_copies_equal()
 
 
@@ -132,7 +133,7 @@ def test_non_convergent_cycle_is_rejected_and_names_a_group(start_alliance):
 def test_putback_that_amends_the_change_is_rejected(start_alliance):
     alliance = create_item_alliance("ab")
     alliance.get_share("b", "ab")["on_update"] = (
-        "UPDATE item SET value = min(new.value, 10) WHERE id = old.id"
+        "UPDATE item SET value = CASE WHEN new.value > 10 THEN 10 ELSE new.value END WHERE id = old.id"
     )
     cluster = start_alliance(alliance)
     cluster.commit_transaction("a", "UPDATE item SET value = 9 WHERE id = 1")

@@ -4,10 +4,11 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
 from dejima.client import Client
-from tests.support.alliances import create_item_alliance
+from tests.support.alliances import WITH_AND_WITHOUT_MYSQL, create_item_alliance
 from tests.support.clusters import TIMEOUT_SECONDS
 
 
+@WITH_AND_WITHOUT_MYSQL
 def test_batched_writes_have_one_resumable_event_each(start_alliance):
     cluster = start_alliance(create_item_alliance("ab", "bc"))
 

@@ -4,9 +4,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
-from tests.support.alliances import ON_MIXED_DATABASES, create_item_alliance
+from tests.support.alliances import WITH_MYSQL_PARTNER, create_item_alliance
 
-pytestmark = ON_MIXED_DATABASES
+pytestmark = WITH_MYSQL_PARTNER
 
 ORIGINS = "aacc"
 COMMIT_COUNT = 40

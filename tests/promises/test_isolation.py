@@ -9,7 +9,9 @@ from itertools import pairwise
 
 import pytest
 
-from tests.support.alliances import AllianceBuilder, create_item_alliance
+from tests.support.alliances import WITH_AND_WITHOUT_MYSQL, AllianceBuilder, create_item_alliance
+
+pytestmark = WITH_AND_WITHOUT_MYSQL
 
 
 @contextmanager

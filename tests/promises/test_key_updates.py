@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from tests.support.alliances import ON_MIXED_DATABASES, create_item_alliance
+from tests.support.alliances import ON_MIXED_DATABASES, WITH_MYSQL_PARTNER, create_item_alliance
 
 ROW_COUNT = 60
 SMALL_CHUNKS = {"large_transaction_rows": 16, "chunk_rows": 7}
@@ -45,7 +45,7 @@ def test_large_key_update_keeps_private_data_behind_a_relay(start_alliance, sche
     assert list_costs(cluster, "c") == [(key + 1000, key) for key in range(1, ROW_COUNT + 1)]
 
 
-@ON_MIXED_DATABASES
+@WITH_MYSQL_PARTNER
 def test_key_shift_in_a_cycle_commits_inline_and_in_chunks(start_alliance):
     alliance = create_item_alliance("bc", "ac", row_count=ROW_COUNT, **SMALL_CHUNKS)
     alliance.add_group("ab", dict.fromkeys("ab", "SELECT id, cost AS value FROM item"))

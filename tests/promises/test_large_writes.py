@@ -4,10 +4,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 
-from tests.support.alliances import ON_MIXED_DATABASES, create_item_alliance
+from tests.support.alliances import ON_MIXED_DATABASES, WITH_MYSQL_PARTNER, create_item_alliance
 from tests.support.clusters import wait_until
-
-pytestmark = ON_MIXED_DATABASES
 
 ROW_COUNT = 12_000
 INSERT = f"""INSERT INTO item
@@ -16,6 +14,7 @@ UPDATE = "UPDATE item SET value = value + 1"
 SELECT_VALUES = "SELECT value, count(*) FROM item GROUP BY value"
 
 
+@WITH_MYSQL_PARTNER
 def test_large_write_commits_once_although_a_peer_is_killed_in_the_middle(start_alliance):
     cluster = start_alliance(create_item_alliance("ab", "bc", row_count=0))
     cluster.commit_transaction("a", INSERT)
@@ -33,6 +32,7 @@ def test_large_write_commits_once_although_a_peer_is_killed_in_the_middle(start_
     cluster.assert_copies_equal()
 
 
+@WITH_MYSQL_PARTNER
 def test_large_interactive_transaction_commits_in_chunks(start_alliance):
     cluster = start_alliance(
         create_item_alliance("ab", row_count=100, large_transaction_rows=10, chunk_rows=7)
@@ -45,6 +45,7 @@ def test_large_interactive_transaction_commits_in_chunks(start_alliance):
     assert cluster.get_status("b")["counters"]["large_trials"] == 1
 
 
+@ON_MIXED_DATABASES
 def test_member_stays_reachable_and_serves_during_a_statement_of_five_seconds(
     start_alliance, postgresql_peers
 ):

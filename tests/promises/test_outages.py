@@ -2,10 +2,10 @@
 
 import pytest
 
-from tests.support.alliances import ON_MIXED_DATABASES, create_note_alliance
+from tests.support.alliances import ON_ALL_DATABASES, create_note_alliance
 from tests.support.clusters import reset_items, run_command, wait_until
 
-pytestmark = ON_MIXED_DATABASES
+pytestmark = ON_ALL_DATABASES
 
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 SELECT_VALUE = "SELECT value FROM item WHERE id = 1"

@@ -40,14 +40,27 @@ CREATE FUNCTION audit_item() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 END $$;
 CREATE TRIGGER audit_item AFTER UPDATE ON item FOR EACH ROW EXECUTE FUNCTION audit_item();
 INSERT INTO item (id, value) VALUES (1, 0), (2, 0);"""
+MYSQL_SCHEMA = """
+CREATE TABLE item (
+    id INTEGER PRIMARY KEY, value INTEGER, label_ab TEXT, label_bc TEXT,
+    secret TEXT DEFAULT '{marker}default', secret_bytes VARBINARY(40) DEFAULT '{marker}bytes',
+    CONSTRAINT {marker}constraint CHECK (value != -{number}1));
+CREATE TABLE audit (id INTEGER PRIMARY KEY, {marker}column TEXT);
+CREATE TRIGGER audit_item AFTER UPDATE ON item FOR EACH ROW BEGIN
+    DECLARE secret TEXT DEFAULT new.secret;
+    IF new.value = -{number}2 THEN SIGNAL SQLSTATE '45000' SET MESSAGE_TEXT = secret; END IF;
+    INSERT INTO audit VALUES (IF(new.value = -{number}3, secret, NULL), secret);
+END;
+INSERT INTO item (id, value) VALUES (1, 0), (2, 0);"""
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 
 
-def create_marked_alliance(postgresql_peers):
+def create_marked_alliance(postgresql_peers, mysql_peers):
     """Peer number N refuses the values -N1 to -N4 by a constraint, a trigger, an SQL error and a rule."""
     alliance = AllianceBuilder()
     for number, peer in enumerate(PEERS, 1):
         schema = POSTGRESQL_SCHEMA if peer in postgresql_peers else SQLITE_SCHEMA
+        schema = MYSQL_SCHEMA if peer in mysql_peers else schema
         alliance.add_peer(peer, schema.format(marker=f"MARKER_{peer}_", number=number))
     for group in GROUPS:
         shares = {
@@ -68,7 +81,7 @@ def create_marked_alliance(postgresql_peers):
     return alliance
 
 
-def run_workload(cluster, sqlite_peer):
+def run_workload(cluster, sqlite_peer, mysql_peers):
     """Yield each peer together with each response to its clients."""
     for number, peer in enumerate(PEERS, 1):
         marker = f"MARKER_{peer}_"
@@ -85,6 +98,9 @@ def run_workload(cluster, sqlite_peer):
             sql = f"UPDATE item SET value = -{value} WHERE id = 2"
             outcome = cluster.submit_transaction(peer, sql)
             assert outcome["error"]["peer"] == PEERS[value // 10 - 1]
+            if peer in mysql_peers:  # It has no SQL port.
+                yield peer, outcome
+                continue
             with (
                 psycopg.connect(cluster.manifest.peers[peer].sql_url, autocommit=True) as connection,
                 pytest.raises(psycopg.DatabaseError) as error,
@@ -104,9 +120,16 @@ def run_workload(cluster, sqlite_peer):
             yield peer, cluster.send_request(peer, "GET", path).raise_for_status().text
 
 
-@pytest.mark.parametrize("postgresql_peers", [("b",), ("a", "c")], ids=["relay", "ends"], indirect=True)
-def test_p6_markers_reach_exactly_the_members_that_may_see_them(postgresql_peers, start_alliance):
-    cluster = start_alliance(create_marked_alliance(postgresql_peers), deployed=True)
+@pytest.mark.parametrize(
+    ("postgresql_peers", "mysql_peers"),
+    [(("b",), ()), (("a", "c"), ()), (("a",), ("b",))],
+    ids=["relay", "ends", "mysql"],
+    indirect=True,
+)
+def test_p6_markers_reach_exactly_the_members_that_may_see_them(
+    postgresql_peers, mysql_peers, start_alliance
+):
+    cluster = start_alliance(create_marked_alliance(postgresql_peers, mysql_peers), deployed=True)
     messages, responses, files, logs = (defaultdict(set) for _ in range(4))
 
     def collect_markers(found, node, content):
@@ -114,7 +137,9 @@ def test_p6_markers_reach_exactly_the_members_that_may_see_them(postgresql_peers
             found[node].add(marker.decode())
 
     with record_traffic(cluster) as traffic:
-        for peer, response in run_workload(cluster, max(set(PEERS) - set(postgresql_peers))):
+        for peer, response in run_workload(
+            cluster, max(set(PEERS) - {*postgresql_peers, *mysql_peers}), mysql_peers
+        ):
             collect_markers(responses, peer, str(response).encode())
     for (_, receiver), content in traffic.items():
         collect_markers(messages, receiver, bytes(content))

@@ -168,7 +168,9 @@ def test_malformed_query_is_refused(cluster, query):
     assert cluster.send_request("a", "GET", f"/v1/receipts?{query}").json()["status"] == "invalid"
 
 
-@ON_BOTH_DATABASES
+@pytest.mark.parametrize(
+    ("postgresql_peers", "mysql_peers"), [((), ()), (tuple("ab"), ()), ((), ("a",))], indirect=True
+)
 def test_crash_and_restore_lose_no_receipt(start_alliance, postgresql_peers, tmp_path):
     cluster = start_alliance(enable_receipts(create_item_alliance("ab")))
     database = list_storage_parts(cluster, "a")["database"]

@@ -3,14 +3,14 @@
 import pytest
 
 from dejima.client import Client, RejectedError
-from tests.support.alliances import ON_MIXED_DATABASES, create_item_alliance
+from tests.support.alliances import ON_ALL_DATABASES, create_item_alliance
 
 COPY_TRIGGER = """CREATE TRIGGER copy_value AFTER UPDATE ON item WHEN NEW.id <= 10
     BEGIN UPDATE item SET value = NEW.value WHERE id = NEW.id + 10; END;"""
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `reject` rules get the author")
-@ON_MIXED_DATABASES
+@ON_ALL_DATABASES
 def test_putback_sees_the_author_of_each_row(start_alliance):
     alliance = create_item_alliance("ab", "bc", row_count=20)
     alliance.schemas["b"] += COPY_TRIGGER

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from tests.support.alliances import ON_MIXED_DATABASES, AllianceBuilder, create_item_alliance
+from tests.support.alliances import WITH_MYSQL_PARTNER, AllianceBuilder, create_item_alliance
 from tests.support.clusters import run_command, wait_until
 from tests.support.replicas import REPLICAS, find_primary, wait_until_in_sync
 from tests.verification.history.item_history import ItemHistory
@@ -43,7 +43,7 @@ def suspend_member(cluster):
     wait_until_suspended(cluster)
 
 
-@ON_MIXED_DATABASES
+@WITH_MYSQL_PARTNER
 def test_member_in_maintenance_serves_its_last_state_and_then_catches_up(start_alliance):
     cluster = start_alliance(create_alliance())
     suspend_member(cluster)
@@ -70,7 +70,7 @@ def test_member_in_maintenance_serves_its_last_state_and_then_catches_up(start_a
     cluster.assert_copies_equal()
 
 
-@ON_MIXED_DATABASES
+@WITH_MYSQL_PARTNER
 def test_history_across_a_kill_and_a_rejected_catch_up(start_alliance):
     alliance = create_alliance()
     rule = {"when": "new.id = 99", "message": "99 is reserved"}

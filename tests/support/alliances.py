@@ -14,6 +14,25 @@ ON_MIXED_DATABASES = pytest.mark.parametrize(
 )
 """Repeats the tests of a module with some of the one-letter peers on PostgreSQL, and then with workers."""
 
+
+def parametrize_databases(mysql_peers):
+    """Like `ON_MIXED_DATABASES`, and once more with `mysql_peers` on MySQL, beside both other kinds."""
+    cases = [(*case, ()) for case in ON_MIXED_DATABASES.args[1]]
+    cases.append((tuple(sorted(set("cex") - set(mysql_peers))), 0, tuple(mysql_peers)))
+    names, ids = ("postgresql_peers", "default_worker_count", "mysql_peers"), ON_MIXED_DATABASES.kwargs["ids"]
+    return pytest.mark.parametrize(names, cases, ids=[*ids, "mysql"], indirect=True)
+
+
+ON_ALL_DATABASES = parametrize_databases("ad")
+WITH_MYSQL_PARTNER = parametrize_databases("b")
+"""For a test whose other peers use the SQL port."""
+WITH_AND_WITHOUT_MYSQL = pytest.mark.parametrize(
+    ("postgresql_peers", "mysql_peers"),
+    [((), ()), (("c",), tuple("ad"))],
+    ids=["sqlite", "mysql"],
+    indirect=True,
+)
+
 ITEM_COLUMNS = {"id": "integer", "value": "integer"}
 ITEM_VIEW = "SELECT id, value FROM item"
 

@@ -1,7 +1,6 @@
 """Runs the tests that all back ends share on MySQL."""
 
 import re
-from types import SimpleNamespace
 
 from dejima.backends.mysql.connection import Connection
 
@@ -29,19 +28,6 @@ CONFORMANCE_MODULES = {
 }
 """The modules of tests/engine that run on MySQL too, with the reason for each pattern of excluded cases."""
 
-_TABLE_PATTERN = re.compile(r"(?is)CREATE TABLE (\w+) \((.*?)\)\s*(?=;|$)")
-_REFERENCE_PATTERN = re.compile(
-    r"(?i)(^|,)(\s*(?!FOREIGN)(\w+)[^,]*?) (REFERENCES \w+(?: ?\([^)]*\))?(?: ON \w+ (?:SET |NO )?\w+)*)"
-)
-_TYPE_NAMES = {
-    "text": "varchar(200)",
-    "timestamptz": "datetime(6)",
-    "timestamp with time zone": "datetime(6)",
-    "jsonb": "json",
-    "bytea": "longblob",
-    r"numeric(?! ?\()": "decimal(20, 6)",
-}
-
 
 def is_excluded(item):
     """Return whether a test gets a MySQL `database_url` from the default parameters, but cannot run there."""
@@ -55,6 +41,14 @@ def is_excluded(item):
     return exclusions is None or any(re.search(pattern, item.name) for pattern in exclusions)
 
 
+class Cursor(list):
+    def fetchall(self):
+        return list(self)
+
+    def fetchone(self):
+        return self[0] if self else None
+
+
 class DirectConnection:
     """The part of the other drivers' interface that tests use. It raises `ServerError`."""
 
@@ -63,25 +57,7 @@ class DirectConnection:
         self.close = self._connection.close
 
     def execute(self, sql):
-        rows = list(self._connection.fetch_rows(sql))
-        return SimpleNamespace(fetchall=lambda: rows, fetchone=lambda: rows[0])
-
-
-def convert_schema(sql):
-    """Return a schema that SQLite and PostgreSQL accept, with MySQL's types and foreign-key syntax."""
-    for pattern, type_name in _TYPE_NAMES.items():
-        sql = re.sub(rf"(?i)(?<=\w )(?<!AS ){pattern}(?!\w)", type_name, sql)
-    keys = {}
-
-    def convert_table(table):
-        name, body = table.groups()
-        key = re.search(r"(?i)PRIMARY KEY \(([^)]*)\)|(?:^|,)\s*(\w+) [^,]*PRIMARY KEY(?! \()", body)
-        keys[name] = key and (key[1] or key[2])
-        references = [f", FOREIGN KEY ({each[3]}) {each[4]}" for each in _REFERENCE_PATTERN.finditer(body)]
-        body = _REFERENCE_PATTERN.sub(r"\1\2", body) + "".join(references)
-        return f"CREATE TABLE {name} ({body})"
-
-    sql = _TABLE_PATTERN.sub(convert_table, sql)
-    sql = re.sub(r"REFERENCES (\w+)\b(?! ?\()", lambda each: f"{each[0]} ({keys[each[1]]})", sql)
-    sql = re.sub(r"(:\d\d)(\+00:00|Z)'", r"\1'", sql)
-    return f"SET sql_mode = CONCAT(@@sql_mode, ',ANSI_QUOTES,PIPES_AS_CONCAT,NO_AUTO_VALUE_ON_ZERO'); {sql}"
+        result = self._connection.execute(sql)[-1]
+        cursor = Cursor(result.rows)
+        cursor.rowcount = result.row_count
+        return cursor

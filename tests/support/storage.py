@@ -1,9 +1,11 @@
 """Copies and replaces the parts of a peer's storage, as disk snapshots and database dumps do."""
 
+import os
 import shutil
 import subprocess
 from functools import cache
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import psycopg
 
@@ -51,6 +53,28 @@ class PostgresqlPart:
             )
 
 
+class MysqlPart:
+    def __init__(self, url):
+        self._url = urlsplit(url)
+
+    def _run_client(self, program, *arguments, **options):
+        url = self._url
+        login = ["--no-defaults", f"--host={url.hostname}", f"--port={url.port}", f"--user={url.username}"]
+        environment = os.environ | {"MYSQL_PWD": url.password}
+        subprocess.run([program, *login, *arguments], env=environment, check=True, **options)
+
+    def save_copy(self, destination):
+        options = ["--single-transaction", "--routines", "--no-tablespaces", f"--result-file={destination}"]
+        self._run_client("mysqldump", *options, self._url.path[1:])
+        return destination
+
+    def restore_copy(self, source):
+        name = self._url.path[1:]
+        self._run_client("mysql", f"--execute=DROP DATABASE {name}; CREATE DATABASE {name}")
+        if source is not None:
+            self._run_client("mysql", name, input=source.read_bytes())
+
+
 def list_storage_parts(cluster, peer):
     """Return the "database", the "log" and, if there is one, the "mirror" of `peer`."""
     entry, nodes = cluster.manifest.peers[peer], cluster.manifest.nodes
@@ -59,7 +83,8 @@ def list_storage_parts(cluster, peer):
         path = Path(entry.database_url.removeprefix(SQLITE_PREFIX))
         parts["database"] = DirectoryPart(path.parent, f"{path.name}*")
     else:
-        parts["database"] = PostgresqlPart(entry.database_url)
+        part_type = MysqlPart if entry.database_url.startswith("mysql") else PostgresqlPart
+        parts["database"] = part_type(entry.database_url)
     if f"{peer}.mirror" in nodes:
         parts["mirror"] = DirectoryPart(nodes[f"{peer}.mirror"].data_directory)
     elif entry.mirror != "none":

@@ -29,7 +29,7 @@ def select_system(database_url: str, file: str = "peer.toml") -> DatabaseSystem:
     """Like `find_system`, but raise a `ConfigurationError` about `file` for an unsupported URL."""
     if system := find_system(database_url):
         return system
-    fix = 'write "sqlite:///FILE" or "postgresql://USER@HOST/NAME"'
+    fix = 'write "sqlite:///FILE", "postgresql://USER@HOST/NAME" or "mysql://USER@HOST/NAME"'
     raise ConfigurationError(file, "database", "the URL has an unsupported scheme", fix)
 
 

@@ -112,8 +112,8 @@ class PeerLaunch(NodeLaunch, frozen=True, kw_only=True):
 
     @property
     def has_sql_workers(self) -> bool:
-        """Whether the `http_workers` serve the SQL port too. On SQLite, the peer runs its statements."""
-        return bool(self.http_workers and self.sql_address) and not self.database_url.startswith("sqlite:")
+        """Whether the `http_workers` serve the SQL port too. Only PostgreSQL's sessions are relayed."""
+        return bool(self.http_workers and self.sql_address) and self.database_url.startswith("postgres")
 
 
 Launch = PeerLaunch | WitnessLaunch | MirrorLaunch

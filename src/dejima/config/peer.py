@@ -1,6 +1,7 @@
 """Loading and validating a member's private peer.toml."""
 
 import re
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -8,12 +9,15 @@ import msgspec
 from dejima.config.alliance import ALLIANCE_FILE_NAME
 from dejima.config.document import Section, load_document, read_text, split_address, suggest_name
 from dejima.config.model import Alliance, PeerConfig, RejectRule, Share
+from dejima.config.mysql_url import MYSQL_PREFIX, parse_mysql_url
 from dejima.config.templates import PLACEHOLDER, expand_template
 from dejima.errors import ConfigurationError
 
 SQLITE_PREFIX = "sqlite:///"
 MANAGED_POSTGRESQL = "postgresql"
-"""The `database` value that asks `cluster up` for a local server."""
+MANAGED_MYSQL = "mysql"
+MANAGED_SERVERS = (MANAGED_POSTGRESQL, MANAGED_MYSQL)
+"""The `database` values that ask `cluster up` for a local server."""
 NO_MIRROR = "none"
 MAX_HTTP_WORKERS = 16
 
@@ -84,6 +88,9 @@ def load_peer(directory: Path, alliance: Alliance, name: str) -> PeerConfig:
 
 
 def _check_replication(document: Section, config: PeerConfig, standby_count: int) -> None:
+    if standby_count and (config.database or "").startswith(MANAGED_MYSQL):
+        fix = "remove standby_addresses from alliance.toml, and set mirror"
+        raise document.create_error("database", "a MySQL member cannot have standbys", fix)
     if standby_count:
         allowed_counts = list(range(1, standby_count + 2))
     else:
@@ -100,8 +107,15 @@ def _check_replication(document: Section, config: PeerConfig, standby_count: int
 
 def _load_database(document: Section) -> str | None:
     url: str | None = document.get_value("database", str, None)
-    if url is None or url == MANAGED_POSTGRESQL:
+    if url is None or url in MANAGED_SERVERS:
         return url
+    if url.startswith(MYSQL_PREFIX):
+        with suppress(ValueError):
+            if parse_mysql_url(url).database:
+                return url
+        fix = 'write "mysql://USER:PASSWORD@HOST:PORT/NAME", with special characters percent-encoded'
+        fix += ", and only the options socket, ssl-ca and ssl-mode (DISABLED or VERIFY_IDENTITY)"
+        raise document.create_error("database", "the MySQL URL is malformed", fix)
     if url.startswith(("postgresql://", "postgres://")):
         if not _POSTGRESQL_URL_PATTERN.fullmatch(url):
             raise document.create_error(
@@ -115,8 +129,9 @@ def _load_database(document: Section) -> str | None:
     if path in (url, "", ":memory:"):
         raise document.create_error(
             "database",
-            "the value is not the URL of a SQLite file or a PostgreSQL database",
-            'write "sqlite:///FILE" or "postgresql://USER@HOST/NAME", or omit the key for embedded SQLite',
+            "the value is not the URL of a SQLite file, or of a PostgreSQL or MySQL database",
+            'write "sqlite:///FILE", "postgresql://USER@HOST/NAME" or "mysql://USER@HOST/NAME", '
+            "or omit the key for embedded SQLite",
         )
     return SQLITE_PREFIX + document.resolve_path(path)
 

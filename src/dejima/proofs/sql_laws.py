@@ -32,7 +32,9 @@ class SqlLawEncoder:
     def __init__(self, obligation: SqlObligation, parameter_names: Sequence[str]) -> None:
         self._obligation = obligation
         self._catalog = obligation.catalog
-        self._semantics = load_semantics_class(self._catalog.dialect)()
+        if (semantics_class := load_semantics_class(self._catalog.dialect)) is None:
+            raise NotModelledError("the SQL of this database")
+        self._semantics = semantics_class()
         self._columns = obligation.shared_table.columns
         self._rows = {
             row_name: tuple(map(self._semantics.declare_parameter, self._columns.values()))

@@ -65,7 +65,8 @@ def parse_sql(sql: str, syntax: Syntax, *, keeps_text: bool = False) -> exp.Expr
 
 def parse_statement(sql: str, syntax: Syntax) -> exp.Expr:
     """Return the tree of one query or write within the size limits, or raise `StatementError`."""
-    _check_tokens([token for token in syntax.split_tokens(sql) if not is_blank(token)], syntax)
+    syntax.check_tokens(tokens := syntax.split_tokens(sql))
+    _check_tokens([token for token in tokens if not is_blank(token)], syntax)
     tree = parse_sql(sql, syntax)
     if not isinstance(tree, WRITE_TYPES + QUERY_TYPES):
         raise StatementError("unsupported_statement", "the statement is neither a query nor a write")

@@ -42,6 +42,10 @@ class Syntax(Protocol):
     def split_tokens(self, sql: str) -> list[str]:
         """Return tokens whose concatenation is `sql`. An unterminated quote or comment extends to the end."""
 
+    def check_tokens(self, tokens: Sequence[str]) -> None:
+        """Raise `StatementError` if a query or a write has a construct that the back end refuses."""
+        return
+
     @abstractmethod
     def is_native_parameter(self, token: str) -> bool:
         """Return whether `token` is a bind parameter in another notation than `:name`."""

@@ -104,7 +104,7 @@ def start_cluster(
     except BaseException as error:
         if not read_plan(directory).has_inventory:
             _stop_nodes(directory, started, signal.SIGTERM)
-            stop_unused_postgresql(directory)
+            stop_unused_servers(directory)
         elif isinstance(error, ClusterError):
             raise ClusterError(
                 f"{error}\nThis host's nodes keep running until `dejima cluster down`."
@@ -137,7 +137,7 @@ def stop_cluster(directory: Path, signal_number: int = signal.SIGTERM) -> None:
     _stop_removed_nodes(directory, manifest, signal_number)
     _stop_nodes(directory, [*manifest.peers, *manifest.standbys], signal_number)
     _stop_nodes(directory, manifest.nodes, signal_number)
-    stop_unused_postgresql(directory)
+    stop_unused_servers(directory)
 
 
 def _list_host_nodes(manifest: Manifest, host: str | None) -> list[str]:
@@ -217,8 +217,12 @@ def get_postgresql_directory(entry: PeerEntry) -> Path:
     return Path(entry.data_directory).parents[1] / "postgresql"
 
 
-def stop_unused_postgresql(directory: Path) -> None:
-    """Stop the PostgreSQL servers that the cluster started on this machine, once no peer runs."""
+def get_mysql_directory(entry: PeerEntry) -> Path:
+    return Path(entry.data_directory).parents[1] / "mysql"
+
+
+def stop_unused_servers(directory: Path) -> None:
+    """Stop the database servers that the cluster started on this machine, once no peer runs."""
     entries = [entry for entry in read_manifest(directory).peers.values() if entry.data_directory]
     if any(entry.pid for entry in entries):
         return
@@ -227,3 +231,7 @@ def stop_unused_postgresql(directory: Path) -> None:
             from dejima.tools import postgresql
 
             postgresql.stop_server(server_directory)
+    for server_directory in filter(Path.exists, set(map(get_mysql_directory, entries))):
+        from dejima.tools import mysql
+
+        mysql.stop_server(server_directory)

@@ -10,7 +10,7 @@ from dejima.config.cores import count_usable_cores
 from dejima.config.document import split_address, suggest_name
 from dejima.config.launch import MirrorLaunch, PeerLaunch, WitnessLaunch
 from dejima.config.model import Alliance
-from dejima.config.peer import MANAGED_POSTGRESQL, NO_MIRROR, SQLITE_PREFIX, load_peer
+from dejima.config.peer import MANAGED_SERVERS, NO_MIRROR, SQLITE_PREFIX, load_peer
 from dejima.config.tokens import check_file_mode, read_tokens
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.tools.credentials import NodeDirectory, check_password_file
@@ -68,12 +68,12 @@ class Deployment:
                 'set it to a directory on another disk, the "host:port" of a mirror process, '
                 'or "none" for a database with its own synchronous standby',
             )
-        if peer.database == MANAGED_POSTGRESQL:
+        if peer.database in MANAGED_SERVERS:
             raise ConfigurationError(
                 peer.file,
                 "database",
                 "only `cluster up` starts a server",
-                'write "postgresql://USER@HOST/NAME"',
+                f'write "{peer.database}://USER@HOST/NAME"',
             )
         check_password_file(peer)
         fields = self._create_node_fields(alliance, (None, *standby_addresses)[self.replica_index])

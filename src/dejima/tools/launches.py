@@ -12,7 +12,7 @@ from dejima.config.cores import count_usable_cores
 from dejima.config.launch import Launch, MirrorLaunch, PeerLaunch, WitnessLaunch
 from dejima.config.model import Alliance, PeerConfig
 from dejima.config.neighbourhood import select_nearby_groups
-from dejima.config.peer import MANAGED_POSTGRESQL, NO_MIRROR, SQLITE_PREFIX, load_peer
+from dejima.config.peer import MANAGED_MYSQL, MANAGED_POSTGRESQL, NO_MIRROR, SQLITE_PREFIX, load_peer
 from dejima.tools.credentials import NodeDirectory, check_password_file
 from dejima.tools.manifest import ClusterError, RunDirectory
 from dejima.tools.plan import MIRROR_SUFFIX, Host, Plan, list_standbys
@@ -60,7 +60,7 @@ class LaunchFactory:
         self._alliance = resolve_addresses(alliance, plan)
 
     def create_launch(self, name: str) -> Launch:
-        """Return the launch of node `name`. This starts the PostgreSQL server that a peer asks for."""
+        """Return the launch of node `name`. This starts the database server that a peer asks for."""
         identity = name.partition(".")[0]
         host = self._plan.hosts[self._plan.nodes[name].host]
         storage_directory = get_storage_directory(self._directory, host)
@@ -105,6 +105,11 @@ class LaunchFactory:
             )
             if peer.schema_sql:
                 peer = msgspec.structs.replace(peer, schema_sql=peer.schema_sql + SCHEMA_EPILOGUE)
+        elif database_url == MANAGED_MYSQL:
+            from dejima.tools import mysql
+
+            mysql.ensure_server(server_directory := storage_directory / "mysql")
+            database_url = mysql.create_member_database(server_directory, name)
         if name in self._alliance.standby_addresses:
             default_mirror = NO_MIRROR
         elif name + MIRROR_SUFFIX in plan.nodes:

@@ -9,7 +9,7 @@ from msgspec import structs
 
 from dejima.backends.connect import connect_snapshot, get_sqlite_path
 from dejima.config.model import Alliance, PeerConfig
-from dejima.config.peer import MANAGED_POSTGRESQL, load_peer
+from dejima.config.peer import MANAGED_SERVERS, load_peer
 from dejima.engine.copies.read_snapshots import ReadSnapshot
 from dejima.engine.engine import Engine
 from dejima.model.changes import Row
@@ -60,7 +60,7 @@ def open_member_copy(
 
 
 def _find_database_url(directory: Path, peer: PeerConfig, data_directory: Path | None) -> str | None:
-    if peer.database not in (None, MANAGED_POSTGRESQL):
+    if peer.database not in (None, *MANAGED_SERVERS):
         return peer.database
     with suppress(ClusterError):  # The cluster has never started this peer.
         return find_latest_launch(directory, peer.name, data_directory).database_url

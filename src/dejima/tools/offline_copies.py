@@ -8,7 +8,7 @@ from pathlib import Path
 from dejima.backends.connect import get_sqlite_path, select_system
 from dejima.client import Client, ClientError
 from dejima.config.model import Alliance, Group, SharedTable
-from dejima.config.peer import MANAGED_POSTGRESQL, load_peer
+from dejima.config.peer import MANAGED_MYSQL, MANAGED_POSTGRESQL, load_peer
 from dejima.engine.copies.comparison import TableReport, compare_scans
 from dejima.engine.copies.read_snapshots import ReadSnapshot
 from dejima.engine.interface import Database
@@ -17,7 +17,7 @@ from dejima.model.values import InvalidValueError, RowCanonicalizer
 from dejima.rules.rows import build_getter
 from dejima.sql.dialect import Dialect
 from dejima.sql.text import quote_names
-from dejima.tools.cluster import get_postgresql_directory, stop_unused_postgresql
+from dejima.tools.cluster import get_mysql_directory, get_postgresql_directory, stop_unused_servers
 from dejima.tools.manifest import ClusterError, Manifest, read_manifest
 from dejima.tools.replicas import find_latest_replica, is_peer_stopped, list_database_urls
 
@@ -103,8 +103,14 @@ def _open_source(
     if peer.database == MANAGED_POSTGRESQL:
         from dejima.tools import postgresql
 
-        resources.callback(stop_unused_postgresql, directory)
+        resources.callback(stop_unused_servers, directory)
         url = postgresql.create_database(get_postgresql_directory(entry), name)
+    elif peer.database == MANAGED_MYSQL:
+        from dejima.tools import mysql
+
+        resources.callback(stop_unused_servers, directory)
+        mysql.ensure_server(get_mysql_directory(entry))
+        url = mysql.create_member_database(get_mysql_directory(entry), name)
     system = select_system(url)
     if not system.is_embedded and system.is_uninstalled(url):
         raise ClusterError(f"the database of {name} lacks the peer's tables: it is uninstalled or lost")

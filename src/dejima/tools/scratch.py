@@ -11,7 +11,7 @@ from msgspec import Struct
 from dejima.backends.connect import MEMORY_URL, open_database
 from dejima.config.model import Alliance, PeerConfig
 from dejima.engine.adapter import Adapter
-from dejima.tools import scratch_postgresql, scratch_sqlite
+from dejima.tools import scratch_mysql, scratch_postgresql, scratch_sqlite
 
 
 class ScratchProvider(Protocol):
@@ -32,6 +32,7 @@ class ScratchProvider(Protocol):
 
 _PROVIDERS: dict[str, ScratchProvider] = {
     "sqlite": scratch_sqlite,
+    "mysql": scratch_mysql,
     "postgres": scratch_postgresql,
     "postgresql": scratch_postgresql,
 }

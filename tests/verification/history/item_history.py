@@ -151,7 +151,7 @@ class ItemHistory:
                     sent_time = time.monotonic()
                     response = http.post("/v1/query", json={"sql": format_checksum_query(COLUMNS)})
                     [[checksum]] = response.json()["rows"]
-                    self._reads[peer].append(Read(peer, CLOCK, sent_time, time.monotonic(), checksum))
+                    self._reads[peer].append(Read(peer, CLOCK, sent_time, time.monotonic(), int(checksum)))
                     feed.record_commits(observations.add_observation)
                     return True
 

@@ -230,7 +230,8 @@ class MysqlBackend:
         result, page = self._execute_request([sql, self._build_capture_query()], is_client_sql=is_client_sql)
         while self._add_operations(page.rows):
             [page] = self._execute_request([self._build_capture_query()], is_client_sql=False)
-        if statement.target and result.row_count and start == len(self.operations):
+        written_tables = (table for table, _, _ in self.operations[start:])
+        if statement.target and result.row_count and statement.target not in written_tables:
             raise _build_schema_error(f"table {statement.target} lacks the peer's triggers: restart the peer")
         return result
 

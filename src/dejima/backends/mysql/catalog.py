@@ -28,7 +28,7 @@ from dejima.sql.parsing import parse_sql
 from dejima.sql.text import quote_name, quote_text
 from dejima.sql.tokens import fold_name
 
-AUTO_INCREMENT_DEFAULT = "auto_increment()"
+AUTO_INCREMENT_DEFAULT = "next_auto_increment()"
 _LITERAL_DEFAULT_PATTERN = re.compile(r"-?\d+(\.\d+)?|'[^\\]*'")
 _TABLES_SQL = """SELECT table_name, table_type, engine, create_options FROM information_schema.tables
 WHERE table_schema = DATABASE()"""
@@ -124,7 +124,7 @@ class MemberSchema:
         names = sorted(name for name in names if not name.startswith(OWN_PREFIX))
         routine_rows = connection.fetch_rows(ROUTINES_SQL)
         routines = {fold_name(row[0]): row[1] and standardize_sql(row[1], row[2]) for row in routine_rows}
-        databases = connection.fetch_rows('SHOW DATABASES WHERE "Database" <> DATABASE()')
+        databases = connection.fetch_rows("SHOW DATABASES")
         self._analyzer = CodeAnalyzer(
             [*names, *self.views], routines, [fold_name(row[0]) for row in databases]
         )

@@ -53,7 +53,7 @@ class MysqlDatabase(Adapter):
         return self.store.problem or self.backend.monitor.problem
 
     def get_outside_version(self) -> str:
-        return self.backend.monitor.problem
+        return f"{self.backend.monitor.version} {self.backend.monitor.problem}"
 
     def get_server_writer(self) -> ServerWriter:
         return self.store

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import closing
 from uuid import uuid4
 
-from dejima.backends.mysql.catalog import TRIGGERS_SQL, MemberSchema, StoredTable, read_triggers
+from dejima.backends.mysql.catalog import ROUTINES_SQL, TRIGGERS_SQL, MemberSchema, StoredTable, read_triggers
 from dejima.backends.mysql.connection import Connection
 from dejima.backends.mysql.errors import CASCADE_ERROR, DIRECT_WRITE_ERROR, INEXACT_JSON_ERROR, ServerError
 from dejima.backends.mysql.member_code import IS_WRITER_SQL, WRITER_LOCK_SQL
@@ -88,11 +88,12 @@ def run_script(url: str, script: str) -> None:
 def create_schema(connection: Connection, config: PeerConfig) -> None:
     """Run schema.sql if the database is empty. DDL is not atomic, so a table marks an unfinished run."""
     file, names = config.file.removesuffix("peer.toml") + "schema.sql", list_table_names(connection)
-    fix = "drop and create the database, so that schema.sql runs again"
     if _INCOMPLETE_SCHEMA_TABLE in names:
-        raise ConfigurationError(file, "SQL", "an earlier run of this script has failed", fix)
+        fix = "drop and create the database, so that schema.sql runs again"
+        raise ConfigurationError(file, "SQL", "an earlier run of this script was interrupted", fix)
     if names or not config.schema_sql:
         return
+    old_routines = connection.fetch_rows(ROUTINES_SQL)
     connection.execute(f"CREATE TABLE {_INCOMPLETE_SCHEMA_TABLE} (id INT PRIMARY KEY)")
     try:
         run_script(connection.url, config.schema_sql)
@@ -101,7 +102,15 @@ def create_schema(connection: Connection, config: PeerConfig) -> None:
                 for sql in trigger.list_wrapping_statements():
                     other.execute(sql)
     except ServerError as error:
-        raise ConfigurationError(file, "SQL", str(error), f"correct the statement, and {fix}") from None
+        drops = [
+            f"DROP {row[3]} {quote_name(row[0])}"
+            for row in connection.fetch_rows(ROUTINES_SQL)
+            if row not in old_routines
+        ]
+        for name, kind in connection.fetch_rows("SHOW FULL TABLES"):
+            drops.append(f"DROP {'VIEW' if kind == 'VIEW' else 'TABLE'} {quote_name(name)}")
+        connection.execute(";".join(["SET foreign_key_checks = 0", *drops]))
+        raise ConfigurationError(file, "SQL", str(error), "correct the statement for MySQL") from None
     connection.execute(f"DROP TABLE {_INCOMPLETE_SCHEMA_TABLE}")
 
 
@@ -123,10 +132,25 @@ def _build_signal(condition: str, number: int, message: str) -> str:
     return f"IF {condition} THEN SIGNAL SQLSTATE '45000' SET {items}; END IF;"
 
 
+def _list_json_columns(table: StoredTable, event: str) -> Iterator[tuple[str, str]]:
+    """Yield the name of each column that MySQL stores in binary form, and a test that `event` changes it.
+
+    A replay starts from text, so a trial must store only values that their own text yields.
+    """
+    for column in table.definition.columns if event != "DELETE" else ():
+        if column.declared_type == "json" and not column.is_generated:
+            name = quote_name(column.name)
+            is_changed = f"NOT (CAST(OLD.{name} AS CHAR) <=> CAST(NEW.{name} AS CHAR))"
+            yield name, is_changed if event == "UPDATE" else "TRUE"
+
+
 def _build_guard(table: StoredTable, event: str, peer: str) -> str:
     """Also refuse a write that would cascade, because a foreign-key action fires no trigger."""
     message = f"write through the dejima peer {peer}, which manages table {table.declared_name}"
     statements = [_build_signal(f"NOT ({IS_WRITER_SQL})", DIRECT_WRITE_ERROR, message)]
+    for name, is_changed in _list_json_columns(table, event):
+        parsed = f"CAST(CAST(NEW.{name} AS CHAR) AS JSON)"  # A decimal or a time becomes what its text means.
+        statements.append(f"IF @@foreign_key_checks AND {is_changed} THEN SET NEW.{name} = {parsed}; END IF;")
     for child, key in table.cascading_keys if event != "INSERT" else ():
         if (key.on_update if event == "UPDATE" else key.on_delete) in PASSIVE_ACTIONS:
             continue
@@ -150,15 +174,13 @@ def _build_capture(table: StoredTable, event: str) -> str:
         return f"CONCAT_WS(',', {', '.join(items)})"
 
     statements = []
-    for column, _ in columns if event != "DELETE" else ():
-        if column.declared_type == "json":  # MySQL stores a binary form, and a replay starts from text.
-            text = f"CAST(NEW.{quote_name(column.name)} AS CHAR)"
-            is_new = f"NOT (CAST(OLD.{quote_name(column.name)} AS CHAR) <=> {text}) AND " * (
-                event == "UPDATE"
-            )
-            message = f"a number in column {column.name} changes when its JSON text is parsed"
-            condition = f"{is_new}CAST(CAST({text} AS JSON) AS CHAR) <> {text}"
-            statements.append(_build_signal(condition, INEXACT_JSON_ERROR, message))
+    for name, is_changed in _list_json_columns(table, event):
+        text, message = (
+            f"CAST(NEW.{name} AS CHAR)",
+            f"a number in column {name} changes when its text is parsed",
+        )
+        condition = f"{is_changed} AND CAST(CAST({text} AS JSON) AS CHAR) <> {text}"
+        statements.append(_build_signal(condition, INEXACT_JSON_ERROR, message))
     old = "NULL" if event == "INSERT" else encode_image("OLD")
     new = "NULL" if event == "DELETE" else encode_image("NEW")
     statements.append(

@@ -6,8 +6,8 @@ from contextlib import suppress
 from itertools import pairwise
 from typing import NamedTuple
 
-from dejima.backends.mysql.statements import OWN_PREFIX, SESSION_FUNCTIONS, parse_supported_statement
-from dejima.backends.mysql.syntax import MYSQL_SYNTAX, standardize_sql
+from dejima.backends.mysql.statements import OWN_PREFIX, parse_supported_statement
+from dejima.backends.mysql.syntax import MYSQL_SYNTAX, SESSION_FUNCTIONS, standardize_sql
 from dejima.engine.absent_members import ABSENT_MEMBER_TABLE
 from dejima.engine.migrations.table_selection import remove_column_names
 from dejima.sql.definitions import Trigger
@@ -25,6 +25,9 @@ _WRAPPER_PATTERN = re.compile(rf"IF {re.escape(IS_NOT_REPLAY_SQL)} THEN\s(.*)\s;
 _SESSION_WORDS = SESSION_FUNCTIONS | split_names(
     "foreign_key_checks handler savepoint sql_mode time_zone unique_checks"
 )
+_UNREADABLE_PREFIX = f"{OWN_PREFIX}unreadable "
+"""Starts the word that stands for the body of a routine without a visible definition."""
+_WORDS_BEFORE_TABLES = split_names("call from insert into join replace update")
 _STATEMENT_KEYWORDS = ("insert", "replace", "update", "delete")
 
 
@@ -63,10 +66,10 @@ class MemberTrigger(NamedTuple):
 
 class CodeAnalyzer:
     def __init__(
-        self, relations: Collection[str], routines: Mapping[str, str | None], other_databases: Collection[str]
+        self, relations: Collection[str], routines: Mapping[str, str | None], databases: Collection[str]
     ) -> None:
         """`routines` has the standard SQL of each function and procedure, or None if it is not readable."""
-        self._relations, self._routines, self._other_databases = set(relations), routines, other_databases
+        self._relations, self._routines, self._databases = set(relations), routines, databases
 
     def _list_words(self, sql: str) -> Iterator[list[str]]:
         """Yield the words of `sql`, and of each routine that it may call."""
@@ -77,7 +80,7 @@ class CodeAnalyzer:
             called = {word if following == "(" else following * (word == "call") for word, following in pairs}
             for name in called.intersection(self._routines) - seen_names:
                 seen_names.add(name)
-                pending.append(self._routines[name] or quote_name(f"{OWN_PREFIX}unreadable {name}"))
+                pending.append(self._routines[name] or quote_name(_UNREADABLE_PREFIX + name))
 
     def find_relations(self, sql: str) -> set[str]:
         """Return a superset of the tables and views that `sql` and its routines name."""
@@ -91,25 +94,27 @@ class CodeAnalyzer:
     def find_unsupported_construct(self, sql: str) -> str | None:
         """Describe how `sql` or its routines could change rows that no image shows, or the peer's session."""
         for words in self._list_words(sql):
-            for previous, word, following in zip(["", *words], words, [*words[1:], ""], strict=False):
-                if word.startswith(f"{OWN_PREFIX}unreadable "):
-                    return (
-                        f"routine {word.partition(' ')[2]}, whose definition the peer's account cannot read"
-                    )
-                is_column = previous == "." or (word == "handler" and following != "for")
-                if (
-                    word.lstrip("@") in _SESSION_WORDS
-                    and not is_column
-                    and (following in ("(", "=", ":", "for") or word == "savepoint")
-                ):
-                    return word.upper()
-                if word == "ignore" and previous in ("insert", "update", "delete", "low_priority", "quick"):
-                    return "IGNORE"
-                if following == "." and word in self._other_databases and word not in self._relations:
-                    return f"database {word}"
-                if word.startswith(OWN_PREFIX) and word != ABSENT_MEMBER_TABLE:
-                    return word
+            padded = ["", "", *words, "", "", ""]
+            for index in range(len(words)):
+                if construct := self._check_word(*padded[index : index + 6]):
+                    return construct
         return None
+
+    def _check_word(self, qualifier: str, previous: str, word: str, *following: str) -> str | None:
+        if word.startswith(_UNREADABLE_PREFIX):
+            return f"routine {word.removeprefix(_UNREADABLE_PREFIX)}, which the peer's account cannot read"
+        if previous == "." and qualifier in ("old", "new"):
+            return None
+        if word.lstrip("@") in _SESSION_WORDS and (
+            following[0] in ("(", "=", ":", "for") or word == "savepoint"
+        ):
+            return word.upper()
+        if word == "ignore" and previous in ("insert", "update", "delete", "low_priority", "quick"):
+            return "IGNORE"
+        if following[0] == "." and word not in self._relations and word not in ("old", "new"):
+            is_database = previous in _WORDS_BEFORE_TABLES or following[2] == "(" or word in self._databases
+            return f"a name that is qualified with database {word}" if is_database else None
+        return word if word.startswith(OWN_PREFIX) and word != ABSENT_MEMBER_TABLE else None
 
     def list_code(self, trigger: MemberTrigger) -> list[str]:
         """Return SQL that names all that `trigger` accesses, and as few columns as possible."""

@@ -1,6 +1,7 @@
 """Notices DDL that other connections run on the managed tables."""
 
 import re
+import zlib
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 
@@ -24,6 +25,7 @@ class SchemaMonitor:
         self._url, self._schema = connection.url, schema
         self._connection: Connection | None = None
         self._definitions = self._read_definitions(connection)
+        self.version = zlib.crc32(repr(sorted(self._definitions.items())).encode())
         self._executor = ThreadPoolExecutor(1)
         self._check: Future[None] | None = None
 

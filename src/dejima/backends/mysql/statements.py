@@ -1,11 +1,11 @@
 """Refuses the SQL whose locks or row images would be wrong, and translates the rest for the server."""
 
 from collections.abc import Iterable, Mapping
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from typing import Any, NamedTuple
 
 from dejima.backends.mysql.shared_writes import build_row_query
-from dejima.backends.mysql.syntax import EXECUTABLE_COMMENT_PREFIXES, MYSQL_SYNTAX
+from dejima.backends.mysql.syntax import MYSQL_SYNTAX, build_refusal
 from dejima.backends.mysql.values import CODECS, format_literal, get_base_type
 from dejima.config.model import ColumnType
 from dejima.engine.absent_members import ABSENT_MEMBER_TABLE
@@ -15,7 +15,6 @@ from dejima.model.changes import Row
 from dejima.model.transactions import StatementResult
 from dejima.sql.catalog import Catalog
 from dejima.sql.errors import StatementError
-from dejima.sql.functions import split_names
 from dejima.sql.names import NameResolver
 from dejima.sql.parsing import parse_statement
 from dejima.sql.text import quote_name
@@ -24,8 +23,6 @@ from dejima.sql.tree import WRITE_TYPES, exp, get_target
 
 OWN_PREFIX = "dejima_"
 """Starts the names of the peer's tables and triggers."""
-SESSION_FUNCTIONS = split_names("get_lock release_all_locks release_lock")
-_REFUSED_FUNCTIONS = SESSION_FUNCTIONS | split_names("found_rows load_file row_count")
 _REPLACE_SHIFT = len("INSERT OR ")
 """`parse_sql` puts these words before REPLACE."""
 
@@ -70,28 +67,13 @@ class PreparedStatement(NamedTuple):
         return "".join(pieces)
 
 
-def _refuse_statement(construct: str, remedy: str) -> StatementError:
-    return StatementError("unsupported_statement", f"a MySQL member does not support {construct}: {remedy}")
-
-
 def parse_supported_statement(sql: str) -> exp.Expr:
     """Like `parse_statement`, but also raise `StatementError` for what the lock planner would misread."""
-    tokens = MYSQL_SYNTAX.split_tokens(sql)
-    words = [fold_name(token) for token in tokens if not is_blank(token)]
-    if any(token.startswith((*EXECUTABLE_COMMENT_PREFIXES, "#")) for token in tokens):
-        raise _refuse_statement("executable comments and # comments", "remove the comment")
-    if any(word[0] == "@" for word in words):
-        raise _refuse_statement("variables", "pass the value as a parameter")
-    if words[:1] in (["insert"], ["update"], ["delete"]) and "ignore" in words[1:4]:
-        raise _refuse_statement("IGNORE", "skip the rows with WHERE or ON DUPLICATE KEY UPDATE")
-    for word, following in pairwise(words):
-        if following == "(" and word.strip('"`') in _REFUSED_FUNCTIONS:
-            raise _refuse_statement(f"{word}()", "remove the call")
     tree = parse_statement(sql, MYSQL_SYNTAX)
     if isinstance(tree, exp.Update | exp.Delete) and (
         any(map(tree.args.get, ("tables", "using", "from_"))) or get_target(tree).args.get("joins")
     ):
-        raise _refuse_statement(f"{tree.key.upper()} with a join", "select the rows with a subquery")
+        raise build_refusal(f"{tree.key.upper()} with a join", "select the rows with a subquery")
     for clause in tree.find_all(exp.Update, exp.OnConflict):
         _check_assignments(clause.expressions)
     return tree
@@ -104,7 +86,7 @@ def _check_assignments(assignments: Iterable[exp.Expr]) -> None:
         for column in assignment.find_all(exp.Column):
             if column.name in assigned_names and not _is_inserted_value(column):
                 construct = f"an assignment that uses column {column.name} after an earlier one has set it"
-                raise _refuse_statement(construct, "reorder the assignments, or repeat the expression")
+                raise build_refusal(construct, "reorder the assignments, or repeat the expression")
         assigned_names.add(assignment.this.name if isinstance(assignment, exp.EQ) else "")
 
 
@@ -133,6 +115,9 @@ class StatementCompiler:
         tokens = [" " if is_blank(token) else token for token in tokens]
         if (text := "".join(tokens)) != sql:  # The offsets in a tree ignore comments.
             tree = parse_statement(text, MYSQL_SYNTAX)
+        for table in tree.find_all(exp.Table):
+            if table.name.startswith(OWN_PREFIX) and table.name != ABSENT_MEMBER_TABLE:
+                raise StatementError("unknown_table", f"table {table.name} belongs to the peer")
         if isinstance(tree, WRITE_TYPES) and (name := get_target(tree).name) in self._shared_views:
             types = {
                 fold_name(column): each.value for column, each in self._shared_views[name].columns.items()
@@ -158,7 +143,7 @@ class StatementCompiler:
             return None
         target = get_target(tree)
         if target.name in self._catalog.views:
-            raise _refuse_statement(f"a write to the view {target.name}", "write its base tables")
+            raise build_refusal(f"a write to the view {target.name}", "write its base tables")
         if target.db or target.name not in self._catalog.tables:
             raise StatementError("unknown_table", f"no such table, or it is not managed: {target.name}")
         return str(target.name)
@@ -185,10 +170,6 @@ class StatementCompiler:
             name = pieces[index] = quote_name(names[node.name]) if node.name != "dual" else tokens[index]
             if (table := identifiers.get(id(node))) is None:
                 continue
-            if node.name.startswith(OWN_PREFIX) and node.name in self._declared_names.keys() - {
-                ABSENT_MEMBER_TABLE
-            }:
-                raise StatementError("unknown_table", f"table {node.name} belongs to the peer")
             is_stored = not table.db and isinstance(resolver.resolve_table(table), str)
             if is_stored and (query := self._find_source_query(table, tree, target)):
                 pieces[index] = f"({query})" + ("" if table.alias else f" AS {name}")
@@ -217,7 +198,7 @@ def _list_returned_columns(write: exp.Expr, types: dict[str, str]) -> list[Retur
         elif isinstance(column := item.unalias(), exp.Column) and column.name in names:
             columns.append((item.alias_or_name, names.index(column.name)))
         else:
-            raise _refuse_statement("RETURNING with anything but columns", "select the value afterwards")
+            raise build_refusal("RETURNING with anything but columns", "select the value afterwards")
     return [ReturnedColumn(name, index, types[names[index]]) for name, index in columns]
 
 
@@ -232,6 +213,9 @@ def _split_at_parameters(tokens: list[str]) -> tuple[list[str], list[str | int |
             next((each for each in remaining if each == ")"), None)
             keys.append(None)
         else:
+            # Two minus signs would start a comment before the space that precedes a parameter.
+            if token == "-" and texts[-1][-1:] == ["-"]:
+                texts[-1].append(" ")
             texts[-1].append(" " if token == ";" else token)
             continue
         texts[-1].append(" ")

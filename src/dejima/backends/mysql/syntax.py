@@ -2,16 +2,20 @@
 
 import re
 from collections.abc import Sequence
+from itertools import pairwise
 
+from dejima.sql.errors import StatementError
 from dejima.sql.functions import COMMON_FUNCTIONS, split_names
 from dejima.sql.syntax import Syntax
 from dejima.sql.text import quote_name, quote_text
-from dejima.sql.tokens import COMMON_TOKENS, LETTER_OR_DIGIT
+from dejima.sql.tokens import COMMON_TOKENS, LETTER_OR_DIGIT, fold_name, is_blank
 
 SQL_MODE = "ANSI_QUOTES,NO_BACKSLASH_ESCAPES,PIPES_AS_CONCAT,NO_AUTO_VALUE_ON_ZERO"
 """Quotes and `||` then mean what they do in the SQL that the engine generates."""
 EXECUTABLE_COMMENT_PREFIXES = ("/*!", "/*M!")
+SESSION_FUNCTIONS = split_names("get_lock release_all_locks release_lock")
 
+_REFUSED_FUNCTIONS = SESSION_FUNCTIONS | split_names("found_rows load_file row_count")
 _COMMENT = r"--(?=[\x00-\x20\x7f]|\Z)[^\n]* | /\*.*?(?:\*/|\Z) | \#[^\n]*"
 _TOKEN_PATTERN = re.compile(
     rf"{_COMMENT} | [xXbB]'[^']*'? | (?:`[^`]*`?)+ | \?[0-9]* | @+{LETTER_OR_DIGIT}* {COMMON_TOKENS}",
@@ -26,6 +30,10 @@ _FUNCTIONS = split_names(
     "locate lpad md5 minute month repeat reverse right rpad second sha2 substring_index timestampadd "
     "timestampdiff truncate ucase unhex uuid_to_bin year"
 )
+
+
+def build_refusal(construct: str, remedy: str) -> StatementError:
+    return StatementError("unsupported_statement", f"a MySQL member does not support {construct}: {remedy}")
 
 
 class MysqlSyntax(Syntax):
@@ -48,6 +56,18 @@ class MysqlSyntax(Syntax):
 
     def split_tokens(self, sql: str) -> list[str]:
         return _TOKEN_PATTERN.findall(sql)
+
+    def check_tokens(self, tokens: Sequence[str]) -> None:
+        words = [fold_name(token) for token in tokens if not is_blank(token)]
+        if any(token.startswith((*EXECUTABLE_COMMENT_PREFIXES, "#")) for token in tokens):
+            raise build_refusal("executable comments and # comments", "remove the comment")
+        if any(word[0] == "@" for word in words):
+            raise build_refusal("variables", "pass the value as a parameter")
+        if words[:1] in (["insert"], ["update"], ["delete"]) and "ignore" in words[1:4]:
+            raise build_refusal("IGNORE", "skip the rows with WHERE or ON DUPLICATE KEY UPDATE")
+        for word, following in pairwise(words):
+            if following == "(" and word.strip('"`') in _REFUSED_FUNCTIONS:
+                raise build_refusal(f"{word}()", "remove the call")
 
     def is_native_parameter(self, token: str) -> bool:
         return token[0] == "?"

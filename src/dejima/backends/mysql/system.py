@@ -26,6 +26,7 @@ def _check_driver(config: PeerConfig) -> None:
 class MysqlSystem(DatabaseSystem):
     url_prefixes = (MYSQL_PREFIX,)
     is_embedded = False
+    has_sql_port = False
 
     def load_dialect(self) -> Dialect:
         from dejima.backends.mysql.dialect import MYSQL_DIALECT

@@ -77,12 +77,17 @@ class ValueCodec(NamedTuple):
 
 _INTEGER_CODEC = ValueCodec("integer", "{} + 0", decode_integer, _format_number)
 _TEXT_CODEC = ValueCodec("text", "HEX(CONVERT({} USING utf8mb4))", _decode_text)
+# Except in JSON, MySQL's conversion to text rounds a computed double to 22 characters.
+_FLOAT_CODEC = ValueCodec(
+    "float",
+    "NULLIF(CONVERT(JSON_ARRAY(CAST({} AS DOUBLE)) USING ascii), '[null]')",
+    lambda field: float(field[1:-1]),
+)
 CODECS = {
     **dict.fromkeys((*INTEGER_TYPES, "bit", "year"), _INTEGER_CODEC),
     **dict.fromkeys((*TEXT_TYPES, "enum", "set"), _TEXT_CODEC),
     **dict.fromkeys((*BINARY_TYPES, *_SPATIAL_TYPES), ValueCodec("bytes", "HEX({})", bytes.fromhex)),
-    # Without the cast, MySQL keeps only 22 characters of a computed double.
-    **dict.fromkeys(("float", "double"), ValueCodec("float", "CAST(CAST({} AS DOUBLE) AS CHAR(40))", float)),
+    **dict.fromkeys(("float", "double"), _FLOAT_CODEC),
     **dict.fromkeys(("datetime", "timestamp"), ValueCodec("timestamp", "{}", str)),
     **{name: ValueCodec(name, "{}", str) for name in ("date", "time")},
     **dict.fromkeys(("uuid", "inet4", "inet6"), ValueCodec("text", "{}", str)),

@@ -47,6 +47,8 @@ class SqlServer:
             return
         await self._relay_context.service.wait_until_current()
         credentials = await self._authenticate_client(connection, startup)
+        if not self._context.system.has_sql_port:
+            raise FatalError(errors.FEATURE_NOT_SUPPORTED, "this member's database has no SQL port; use HTTP")
         if not self._context.system.has_session_relay:
             await self._emulate_session(connection, _get_startup_settings(startup.params))
         else:

@@ -21,7 +21,7 @@ _VARIADIC_FUNCTIONS = {
     "min": "least",
     "max": "greatest",
 }
-_ARITHMETIC = ("add", "sub", "mul", "div", "mod")
+_ARITHMETIC = ("add", "sub", "mul", "div", "intdiv", "mod")
 _PREDICATES = ("eq", "neq", "lt", "lte", "gt", "gte", "nullsafeeq", "and", "or", "not")
 
 
@@ -178,6 +178,10 @@ class TermConverter:
             term = reduce(lambda left, right: (_VARIADIC_FUNCTIONS[name], left, right), terms)
             return _combine_operands(term, operands)
         types = {operand.value_type for operand in operands}
+        if name == "intdiv":
+            if not types <= {None, *INTEGER_TYPES}:
+                return _UNKNOWN
+            name = "div"
         if "numeric" in types and types <= {"numeric", *INTEGER_TYPES}:
             if name in ("add", "sub", "mul", "div"):
                 return TypedTerm((f"numeric_{name}", *terms), "numeric")

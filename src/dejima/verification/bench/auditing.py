@@ -128,7 +128,7 @@ class ReadSampler:
         sent_time = get_time()
         endpoint.post_request(b"/v1/query", b"", self._bodies[peer], responses.put_nowait)
         rows = msgspec.json.decode(await responses.get()).get("rows")
-        return Read(peer, clock, sent_time, get_time(), rows[0][0]) if rows else None
+        return Read(peer, clock, sent_time, get_time(), int(rows[0][0])) if rows else None
 
 
 @contextmanager

@@ -8,6 +8,7 @@ import tomli_w
 
 from dejima.config.document import load_document
 from dejima.tools.ports import LOOPBACK, allocate_ports
+from dejima.verification.bench.mysql_sql import convert_schema, convert_statement
 from dejima.verification.bench.parameters import DatabaseKind, SettingValues
 
 Document = dict[str, Any]
@@ -37,11 +38,17 @@ class AllianceBuilder:
     databases: dict[str, DatabaseKind] = field(default_factory=dict)
     suspension: Document = field(default_factory=dict)
 
-    def add_peer(self, peer: str, schema_sql: str, witness_set: str = "default") -> None:
+    def add_peer(
+        self, peer: str, schema_sql: str, witness_set: str = "default", database: DatabaseKind | None = None
+    ) -> None:
         """Add `peer`, and three witnesses if `witness_set` is new. Integers in `schema_sql` are BIGINT."""
-        database = self.database
+        database = database or self.database
         if database is DatabaseKind.MIXED:
             database = DatabaseKind.POSTGRESQL if len(self.peers) % 2 else DatabaseKind.SQLITE
+        if database is DatabaseKind.ALL:
+            database = (DatabaseKind.MYSQL, DatabaseKind.SQLITE, DatabaseKind.POSTGRESQL)[len(self.peers) % 3]
+        if database is DatabaseKind.MYSQL:
+            schema_sql = convert_schema(schema_sql)
         if database is DatabaseKind.SQLITE:
             schema_sql = schema_sql.replace("BIGINT", "INTEGER")  # Only an INTEGER key is the rowid.
         self.databases[peer] = database
@@ -56,6 +63,8 @@ class AllianceBuilder:
         declaration["tables"][table] = definition
         if peer not in declaration["members"]:
             declaration["members"].append(peer)
+        if self.databases[peer] is DatabaseKind.MYSQL:
+            rules = rules | {"view": convert_statement(rules["view"])}
         self.shares[peer].append({"group": group, "table": table, **rules})
 
     def write_directory(self, directory: Path) -> None:
@@ -63,7 +72,11 @@ class AllianceBuilder:
             peer_directory = directory / "peers" / peer
             peer_directory.mkdir(parents=True)
             (peer_directory / "schema.sql").write_text(self.schemas[peer])
-            database = {} if self.databases[peer] is DatabaseKind.SQLITE else {"database": "postgresql"}
+            database = (
+                {}
+                if self.databases[peer] is DatabaseKind.SQLITE
+                else {"database": self.databases[peer].value}
+            )
             configuration = tomli_w.dumps({**database, "shares": shares}, multiline_strings=True)
             (peer_directory / "peer.toml").write_text(configuration)
         alliance = {

@@ -5,7 +5,7 @@ import math
 import secrets
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Container, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -18,6 +18,7 @@ from msgspec import Struct
 from dejima.client.operations import MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS
 from dejima.model.transactions import Statement, Status
 from dejima.verification.bench.history import Sample, ShardSummary, open_sample_writer, write_summary
+from dejima.verification.bench.mysql_sql import convert_operation
 from dejima.verification.bench.parameters import BenchmarkError, Load
 from dejima.verification.bench.responses import Response
 from dejima.verification.bench.sql_sessions import SessionPool
@@ -76,6 +77,7 @@ async def record_shard(
     controller: Controller | None = None,
     write_listener: WriteListener | None = None,
     session_pools: Mapping[str, SessionPool] | None = None,
+    mysql_origins: Container[str] = (),
 ) -> None:
     """Run one shard of `load` from the Unix time `start_time`, and write its history into `directory`.
 
@@ -83,7 +85,7 @@ async def record_shard(
     """
     with open_sample_writer(directory, shard.index) as write_sample:
         generator = LoadGenerator(
-            workload, endpoints, session_pools or {}, load, shard, write_sample, write_listener
+            workload, endpoints, session_pools or {}, load, shard, write_sample, write_listener, mysql_origins
         )
         summary = await generator.run_load(start_time, controller)
     write_summary(directory, summary)
@@ -105,7 +107,9 @@ class LoadGenerator:
         shard: Shard,
         record_sample: Callable[[Sample], object],
         write_listener: WriteListener | None,
+        mysql_origins: Container[str] = (),
     ) -> None:
+        self._mysql_origins = mysql_origins
         self._route_indexes: dict[Route, int] = {}
         self._workload = workload
         self._endpoints = endpoints
@@ -259,6 +263,8 @@ class LoadGenerator:
     def _start_operation(
         self, operation: Operation, client_index: int, scheduled_time: float, write: _Request | None = None
     ) -> None:
+        if operation.route[0] in self._mysql_origins:
+            convert_operation(operation)
         sample = Sample(
             operation.kind,
             operation.latency_class,

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import uvloop
 
+from dejima.config.mysql_url import MYSQL_PREFIX
 from dejima.tools.manifest import PeerEntry, read_manifest
 from dejima.verification.bench.auditing import ReadSampler, record_feeds
 from dejima.verification.bench.benchmarks import (
@@ -162,6 +163,9 @@ async def _run_shard(
             name: resources.enter_context(closing(_create_endpoint(name, peer, tls_context)))
             for name, peer in manifest.peers.items()
         }
+        mysql_origins = {
+            name for name, peer in manifest.peers.items() if peer.database_url.startswith(MYSQL_PREFIX)
+        }
         session_pools, statements = {}, list_member_statements(parameters)
         peak_rate = load.rate * (max(load.burst.factor, 1) if load.burst else 1)
         interactive_rates = estimate_interactive_rates(
@@ -171,7 +175,7 @@ async def _run_shard(
         async def connect_origin(name: str) -> None:
             peer = manifest.peers[name]
             await _connect_to_peer(f"{name} at {peer.http_url}", pools[name].open_connection())
-            if interactive_rates:
+            if interactive_rates and name not in mysql_origins:
                 size = _compute_pool_size(interactive_rates.get(name, 0), len(workload.origins))
                 notifies = load.is_audited and peer.database_url.startswith("postgresql")
                 sql_tls_context = tls_context if peer.http_url.startswith("https:") else None
@@ -203,7 +207,16 @@ async def _run_shard(
             listener = partial(sampler.start_reads, format_clock_name(start_time, shard))
         controller = partial(_control_generator, pipe)
         await record_shard(
-            history_directory, workload, pools, load, shard, start_time, controller, listener, session_pools
+            history_directory,
+            workload,
+            pools,
+            load,
+            shard,
+            start_time,
+            controller,
+            listener,
+            session_pools,
+            mysql_origins,
         )
 
 

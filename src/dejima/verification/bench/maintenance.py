@@ -106,7 +106,7 @@ def write_alliance(parameters: MaintenanceParameters, directory: Path) -> None:
 
 def run_maintenance_benchmark(parameters: MaintenanceParameters) -> Report:
     """Print the latencies of the updates without and beside the work, and return them."""
-    if parameters.database is DatabaseKind.MIXED:
+    if parameters.database not in (DatabaseKind.SQLITE, DatabaseKind.POSTGRESQL):
         raise BenchmarkError("--database must be sqlite or postgresql")
     if parameters.case is MaintenanceCase.ADD_COLUMN and parameters.database is DatabaseKind.SQLITE:
         raise BenchmarkError("add-column needs --database postgresql, whose SQL port takes DDL")

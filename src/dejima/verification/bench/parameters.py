@@ -23,8 +23,12 @@ class BenchmarkError(DejimaError):
 class DatabaseKind(StrEnum):
     SQLITE = "sqlite"
     POSTGRESQL = "postgresql"
+    MYSQL = "mysql"
+    """In the production profile, only at the fleets. The other members then have PostgreSQL."""
     MIXED = "mixed"
     """PostgreSQL at every second peer."""
+    ALL = "all"
+    """SQLite, PostgreSQL and MySQL in turn."""
 
 
 class Profile(StrEnum):
@@ -70,8 +74,15 @@ class GimletParameters(Struct, frozen=True, tag_field="name", tag="gimlet"):
     """The members sign the changes of rides."""
 
     def __post_init__(self) -> None:
-        if self.profile is Profile.PRODUCTION and self.database is not DatabaseKind.POSTGRESQL:
-            raise BenchmarkError(f"--profile production requires --database postgresql, not {self.database}")
+        if self.profile is Profile.PRODUCTION and self.database not in (
+            DatabaseKind.POSTGRESQL,
+            DatabaseKind.MYSQL,
+        ):
+            raise BenchmarkError(
+                f"--profile production requires --database postgresql or mysql, not {self.database}"
+            )
+        if self.profile is Profile.PRODUCTION and self.database is DatabaseKind.MYSQL and self.sql_fraction:
+            raise BenchmarkError("a MySQL fleet has no SQL port: pass --sql-fraction 0")
 
 
 class ChainParameters(Struct, frozen=True, tag_field="name", tag="chain"):

@@ -110,7 +110,7 @@ class SessionPool:
         with suppress(*CLIENT_ERRORS):
             async with self._semaphore, self._acquire_connection() as connection:
                 await connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY")
-                values = [await connection.fetchval(query) for query in queries]
+                values = [int(await connection.fetchval(query)) for query in queries]
                 await connection.execute("COMMIT")
                 return values
         return None

@@ -11,10 +11,13 @@ MODULUS = 2**31 - 1
 
 
 def format_checksum_query(columns: list[CounterColumn]) -> str:
-    """Return one statement, and therefore one snapshot, that is valid in SQLite and in PostgreSQL."""
+    """Return one statement, and therefore one snapshot, for any database. Its result may be a decimal."""
     terms = []
     for column in columns:
-        root = f"((CAST({column.key_column} AS BIGINT) + {crc32(column.name.encode())}) % {MODULUS})"
+        offset = (
+            crc32(column.name.encode()) + 2 * MODULUS
+        )  # So large a literal makes the sum a 64-bit integer.
+        root = f"(({column.key_column} + {offset}) % {MODULUS})"
         value = f"(({column.value_column} - {column.initial_value}) % {MODULUS})"
         terms.append(
             f"(SELECT COALESCE(SUM({root} * {root} % {MODULUS} * {value} % {MODULUS}), 0) "
@@ -22,7 +25,7 @@ def format_checksum_query(columns: list[CounterColumn]) -> str:
             f"WHERE {column.key_column} >= {column.min_key} "
             f"AND {column.value_column} <> {column.initial_value})"
         )
-    return f"SELECT CAST(({' + '.join(terms)}) % {MODULUS} AS BIGINT)"
+    return f"SELECT ({' + '.join(terms)}) % {MODULUS}"
 
 
 def compute_prefix_checksums(commits: list[Commit]) -> Iterator[int]:

@@ -10,6 +10,8 @@ import httpx
 
 from dejima.client.operations import create_http_options
 from dejima.config.peer import SQLITE_PREFIX
+from dejima.errors import DatabaseUnavailableError
+from dejima.tools import mysql
 from dejima.tools.manifest import PeerEntry, RunDirectory, read_manifest
 from dejima.tools.processes import get_running_pid
 from dejima.verification.history.checksums import format_checksum_query
@@ -44,7 +46,8 @@ class DatabaseReader:
         is_replica = bool(self._entry.standbys) and url.startswith(SQLITE_PREFIX)
         was_primary = is_replica and self._is_primary()
         unix_time, sent_time, pid = time.time(), get_time(), self._get_serving_pid()
-        checksum = (_query_sqlite if url.startswith(SQLITE_PREFIX) else _query_postgresql)(url, self._query)
+        query_functions = {"sqlite": _query_sqlite, "mysql": _query_mysql}
+        checksum = query_functions.get(url.partition(":")[0], _query_postgresql)(url, self._query)
         if checksum is None:
             return None
         is_serving = pid is not None and pid == self._get_serving_pid()
@@ -101,6 +104,12 @@ def _query_sqlite(url: str, query: str) -> int | None:
             checksum: int = connection.execute(query).get
         # A replacement during the read could have paired one database with another's write-ahead log.
         return checksum if path.stat().st_ino == inode else None
+    return None
+
+
+def _query_mysql(url: str, query: str) -> int | None:
+    with suppress(DatabaseUnavailableError):
+        return int(mysql.run_sql(url, query)[0][0])
     return None
 
 

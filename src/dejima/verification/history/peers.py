@@ -134,7 +134,7 @@ def record_final_state(directory: Path, columns: CounterColumns, evidence: Evide
                 response = http.post("/v1/query", json={"sql": format_checksum_query(peer_columns)})
             except httpx.HTTPError as error:
                 raise HistoryError(f"cannot read the final state of {peer}: {error}") from None
-        evidence.add_observation(Read(peer, FINAL_CLOCK, 0.0, 0.0, response.json()["rows"][0][0]))
+        evidence.add_observation(Read(peer, FINAL_CLOCK, 0.0, 0.0, int(response.json()["rows"][0][0])))
 
 
 def _get_counter(column: CounterColumn, row: dict[str, Any] | None) -> Iterator[tuple[tuple[str, int], int]]:

@@ -7,7 +7,8 @@ from dejima.verification.bench.directory import AllianceBuilder, define_table
 from dejima.verification.bench.gimlet import templates, topology
 from dejima.verification.bench.gimlet.templates import load_schema, read_template, substitute_variables
 from dejima.verification.bench.gimlet.topology import Fleet, Member, Region
-from dejima.verification.bench.parameters import GimletParameters, Profile
+from dejima.verification.bench.mysql_sql import complete_production_schema
+from dejima.verification.bench.parameters import DatabaseKind, GimletParameters, Profile
 from dejima.verification.history.markers import format_marker
 
 TABLES = {
@@ -95,6 +96,7 @@ class _RegionGenerator:
             "rider_count": topology.RIDERS_PER_APP,
             "zone_count": topology.ZONE_COUNT,
             "zone_expression": topology.VehicleZones(parameters.skew).format_expression(),
+            "mysql_zone_expression": topology.VehicleZones(parameters.skew).format_mysql_expression(),
             "initial_fare_cents": topology.INITIAL_FARE_CENTS,
             "taken_message": templates.TAKEN_MESSAGE,
             "zone_message": templates.ZONE_MESSAGE,
@@ -156,13 +158,18 @@ class _RegionGenerator:
         variables["fleets"] = ",\n".join(map(_format_fleet_row, fleets)) or "(0, 0, 0, 0, 0, 0, 0)"
         schema = load_schema(member.schema)
         variables["member_schema"] = substitute_variables(schema["schema"], variables)
+        database = DatabaseKind.POSTGRESQL if self.is_production and member.role != "fleet" else None
         if audited_tables := schema.get("audited_tables"):
+            template = "production/common.sql"
             variables["triggers"] = "".join(map(TRIGGERS_SQL.format, audited_tables))
-            variables["member_schema"] = substitute_variables(
-                read_template("production/common.sql"), variables
-            )
+            if (database or self.parameters.database) is DatabaseKind.MYSQL:
+                template = "production/common_mysql.sql"
+                variables["member_schema"], variables["triggers"] = complete_production_schema(
+                    str(variables["member_schema"]), audited_tables
+                )
+            variables["member_schema"] = substitute_variables(read_template(template), variables)
         schema_sql = substitute_variables(read_template("seed.sql"), variables)
-        self.builder.add_peer(member.name, schema_sql, f"region_{self.region.airport.number}")
+        self.builder.add_peer(member.name, schema_sql, f"region_{self.region.airport.number}", database)
 
     def _link_members(self, first: Member, second: Member, table: str, second_share: str = "") -> None:
         """Share `table` in the group of two members. `second_share` names a template other than `table`."""

@@ -75,6 +75,10 @@ class VehicleZones:
     def get_zone(self, vehicle_id: int) -> int:
         return bisect(self._bounds, vehicle_id // 2 * self.MULTIPLIER % self.MODULUS)
 
+    def format_mysql_expression(self) -> str:
+        bounds = ", ".join(map(str, self._bounds))
+        return f"INTERVAL(vehicle_id DIV 2 * {self.MULTIPLIER} % {self.MODULUS}, {bounds})"
+
     def format_expression(self) -> str:
         hashed_id = f"vehicle_id / 2 * {self.MULTIPLIER} % {self.MODULUS}"
         return f"width_bucket({hashed_id}, CAST(ARRAY{self._bounds} AS BIGINT[]))"

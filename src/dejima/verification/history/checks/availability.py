@@ -4,12 +4,12 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 
 from dejima.model.transactions import Status
-from dejima.verification.history.faults.kinds import LINK_KINDS, POSTGRESQL_KINDS, SWITCHOVER, FaultKind
+from dejima.verification.history.faults.kinds import LINK_KINDS, SERVER_KINDS, SWITCHOVER, FaultKind
 from dejima.verification.history.records import Evidence, Violation, Write
 
 _ALL_KINDS = frozenset(FaultKind)
 _MEMBER_KINDS = _ALL_KINDS.difference(LINK_KINDS)
-_STORAGE_KINDS = frozenset((*POSTGRESQL_KINDS, FaultKind.FULL_DISK))
+_STORAGE_KINDS = frozenset((*SERVER_KINDS, FaultKind.FULL_DISK))
 _CAUSES = {
     "not_ready": _MEMBER_KINDS - {FaultKind.PAUSE},
     "draining": frozenset((FaultKind.TERMINATE, *_STORAGE_KINDS)),

@@ -1,4 +1,4 @@
-"""Ends the PostgreSQL backends of one member's database, on a server of this machine."""
+"""Ends the connections to one member's database, on a server of this machine."""
 
 import os
 import signal
@@ -6,7 +6,8 @@ import time
 from contextlib import suppress
 from random import Random
 
-import psycopg
+from dejima.errors import StorageError
+from dejima.tools import mysql
 
 BACKENDS_SQL = """
 SELECT pid, xact_start IS NOT NULL FROM pg_stat_activity
@@ -18,6 +19,8 @@ IDLE_TERMINATION_PROBABILITY = 0.01
 
 def terminate_backends(url: str, random: Random) -> None:
     """In each of `SWEEP_COUNT` sweeps, end every backend with an open transaction and a few idle ones."""
+    import psycopg
+
     with psycopg.connect(url, autocommit=True) as connection:
         for _ in range(SWEEP_COUNT):
             for pid, has_transaction in connection.execute(BACKENDS_SQL).fetchall():
@@ -26,8 +29,21 @@ def terminate_backends(url: str, random: Random) -> None:
             time.sleep(SWEEP_INTERVAL_SECONDS)
 
 
+def kill_mysql_connections(url: str, random: Random) -> None:
+    """Like `terminate_backends`. An account sees no transactions, so a sweep ends a random third."""
+    sql = "SELECT id FROM information_schema.processlist WHERE db = DATABASE() AND id <> CONNECTION_ID()"
+    for _ in range(SWEEP_COUNT):
+        for (connection_id,) in mysql.run_sql(url, sql):
+            with suppress(StorageError):  # The connection may have ended by itself.
+                if random.random() < 1 / 3:
+                    mysql.run_sql(url, f"KILL {connection_id}")
+        time.sleep(SWEEP_INTERVAL_SECONDS)
+
+
 def kill_backend(url: str, random: Random) -> None:
     """Send SIGKILL to one backend. The server then ends all others and runs its crash recovery."""
+    import psycopg
+
     with psycopg.connect(url, autocommit=True) as connection, suppress(ProcessLookupError):
         pid, _ = random.choice(connection.execute(BACKENDS_SQL).fetchall())
         os.kill(pid, signal.SIGKILL)

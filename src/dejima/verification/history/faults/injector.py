@@ -8,9 +8,10 @@ from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 from random import Random
 
+from dejima.config.mysql_url import MYSQL_PREFIX
 from dejima.config.peer import SQLITE_PREFIX
-from dejima.tools import postgresql
-from dejima.tools.cluster import get_postgresql_directory
+from dejima.tools import mysql, postgresql
+from dejima.tools.cluster import get_mysql_directory, get_postgresql_directory
 from dejima.tools.manifest import Manifest
 from dejima.tools.plan import MIRROR_SUFFIX
 from dejima.verification.history.faults.cluster import LocalCluster
@@ -19,8 +20,9 @@ from dejima.verification.history.faults.kinds import (
     DATA_LOSS_KINDS,
     LINK_KINDS,
     MIRROR_KINDS,
+    MULTI_NODE_KINDS,
     PARTITION_KINDS,
-    POSTGRESQL_KINDS,
+    SERVER_KINDS,
     WORKER_KINDS,
     FaultKind,
 )
@@ -34,15 +36,24 @@ FILE_SIZE_LIMITS = (1, 1 << 18, 1 << 20)
 
 def list_targets(kind: FaultKind, manifest: Manifest) -> list[str]:
     """Return the nodes that a fault of `kind` can name."""
-    if kind in POSTGRESQL_KINDS:
-        return [
-            name for name, peer in manifest.peers.items() if not peer.database_url.startswith(SQLITE_PREFIX)
-        ]
+    if kind in SERVER_KINDS:
+        # MySQL has no process for each connection.
+        prefixes = (SQLITE_PREFIX, MYSQL_PREFIX) if kind is FaultKind.KILL_BACKEND else SQLITE_PREFIX
+        return [name for name, peer in manifest.peers.items() if not peer.database_url.startswith(prefixes)]
     if kind in (*MIRROR_KINDS, *WORKER_KINDS):
         return list(manifest.peers)
     if kind in (*LINK_KINDS, *DATA_LOSS_KINDS):
         return [*manifest.witnesses, *manifest.peers]
     return list(manifest.nodes)
+
+
+def list_affected_nodes(kind: FaultKind, node: str, manifest: Manifest) -> list[str]:
+    """Return the nodes that a fault of `kind` at `node` strikes."""
+    names = list_targets(kind, manifest) if kind in MULTI_NODE_KINDS else [node]
+    if kind is not FaultKind.KILL_DATABASE:
+        return names
+    is_mysql = {name: manifest.peers[name].database_url.startswith(MYSQL_PREFIX) for name in names}
+    return [name for name in names if is_mysql[name] == is_mysql[node]]
 
 
 class FaultInjector:
@@ -142,16 +153,26 @@ class FaultInjector:
 
     @contextmanager
     def _crash_database_server(self, node: str) -> Iterator[None]:
-        server_directory = get_postgresql_directory(self._cluster.manifest.peers[node])
-        postgresql.stop_server(server_directory, "immediate")
-        yield
-        postgresql.create_database(server_directory, node)
+        entry = self._cluster.manifest.peers[node]
+        if entry.database_url.startswith(MYSQL_PREFIX):
+            mysql.stop_server(get_mysql_directory(entry), signal.SIGKILL)
+            yield
+            mysql.ensure_server(get_mysql_directory(entry))
+        else:
+            postgresql.stop_server(get_postgresql_directory(entry), "immediate")
+            yield
+            postgresql.create_database(get_postgresql_directory(entry), node)
 
     @contextmanager
     def _end_backends(self, kind: FaultKind, node: str) -> Iterator[None]:
-        from dejima.verification.history.faults.backends import kill_backend, terminate_backends
+        from dejima.verification.history.faults import backends
 
-        end_backends = kill_backend if kind is FaultKind.KILL_BACKEND else terminate_backends
+        url = self._cluster.manifest.peers[node].database_url
+        end_backends = (
+            backends.kill_backend if kind is FaultKind.KILL_BACKEND else backends.terminate_backends
+        )
+        if url.startswith(MYSQL_PREFIX):
+            end_backends = backends.kill_mysql_connections
         # The number of backends must not change the later draws of the seeded schedule.
-        end_backends(self._cluster.manifest.peers[node].database_url, Random(self._random.random()))
+        end_backends(url, Random(self._random.random()))
         yield

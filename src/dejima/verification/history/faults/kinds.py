@@ -10,11 +10,11 @@ class FaultKind(StrEnum):
     """The second SIGKILL arrives during the recovery from the first."""
     KILL_ALL = "kill-all"
     KILL_DATABASE = "kill-database"
-    """Crashes the PostgreSQL server of the peer, which all members on this machine share."""
+    """Crashes the database server of the peer, which all members of its kind on this machine share."""
     KILL_BACKEND = "kill-backend"
     """SIGKILL for one of the peer's PostgreSQL backends, after which the shared server restarts by itself."""
     TERMINATE_BACKENDS = "terminate-backends"
-    """Ends some of the peer's PostgreSQL backends, mostly those that have an open transaction."""
+    """Ends some of the peer's database connections, mostly those that have an open transaction."""
     KILL_WORKER = "kill-worker"
     """Kills a worker, which its peer must replace."""
     PAUSE_WORKER = "pause-worker"
@@ -38,7 +38,7 @@ SWITCHOVER = "switchover"
 """The planned stop of a primary. It explains a repeated interactive transaction, but no refusal."""
 
 MULTI_NODE_KINDS = (FaultKind.KILL_ALL, FaultKind.KILL_DATABASE, FaultKind.KILL_BACKEND)
-POSTGRESQL_KINDS = (FaultKind.KILL_DATABASE, FaultKind.KILL_BACKEND, FaultKind.TERMINATE_BACKENDS)
+SERVER_KINDS = (FaultKind.KILL_DATABASE, FaultKind.KILL_BACKEND, FaultKind.TERMINATE_BACKENDS)
 WORKER_KINDS = (FaultKind.KILL_WORKER, FaultKind.PAUSE_WORKER)
 MIRROR_KINDS = (FaultKind.EMPTY_MIRROR, FaultKind.OLD_MIRROR)
 DATA_LOSS_KINDS = (FaultKind.EMPTY_DISK, FaultKind.OLD_DISK, *MIRROR_KINDS)

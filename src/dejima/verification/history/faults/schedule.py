@@ -9,7 +9,7 @@ from dejima.tools.manifest import Manifest
 from dejima.tools.plan import MIRROR_SUFFIX
 from dejima.tools.readiness import wait_until_ready
 from dejima.verification.history.faults.cluster import LocalCluster
-from dejima.verification.history.faults.injector import FaultInjector, list_targets
+from dejima.verification.history.faults.injector import FaultInjector, list_affected_nodes, list_targets
 from dejima.verification.history.faults.kinds import (
     DATA_LOSS_KINDS,
     LINK_KINDS,
@@ -102,7 +102,7 @@ def run_random_rounds(
         wait_until_ready(cluster.directory, timeout_seconds=RECOVERY_TIMEOUT_SECONDS)
         yield faults
         for kind, node in faults:
-            for name in list_targets(kind, cluster.manifest) if kind in MULTI_NODE_KINDS else [node]:
+            for name in list_affected_nodes(kind, node, cluster.manifest):
                 record(Fault(kind, name.partition(".")[0], start_time, time.time()))
         fault_count -= len(faults)
         round_count += 1
