@@ -16,6 +16,7 @@ from tests.protocol.test_range_batches import (
     check_assignments,
     create_scenario,
     get_assignments,
+    list_batch_deltas,
 )
 
 with_and_without_workers = pytest.mark.parametrize("worker_count", [0, 2])
@@ -83,6 +84,24 @@ def test_steps_run_again_after_a_commit_between_the_abort_and_the_retry(worker_c
     assert Counter(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED: 13, Status.REJECTED: 1}
     assert list(get_assignments(scenario)) == [vehicle for vehicle in range(14) if vehicle != 5]
     scenario.heal_and_check()
+
+
+def test_cancellation_does_not_follow_the_claims_of_an_aborted_batch_in_their_retry():
+    scenario = create_scenario("new.value = 8")
+    assert scenario.wait_for_status(*book_rides(scenario, [0])) is Status.COMMITTED
+    refusals = scenario.hold_messages(Vote, vote_type=VoteType.NO)
+    bookings = book_rides(scenario, range(1, 30))
+    scenario.run_for(0.02)
+    cancellation = scenario.submit_transaction("a", SqlAction("DELETE FROM ride WHERE id = 0"))
+    bookings += book_rides(scenario, range(30, 36))
+    scenario.run_for(0.005)
+    scenario.release_messages(refusals)
+
+    assert scenario.wait_for_status(cancellation) is Status.COMMITTED
+    for delta in list_batch_deltas(scenario, "a"):
+        is_insertion = [delta.steps[index][0][2] is None for index in sorted(delta.steps)]
+        assert is_insertion == sorted(is_insertion)
+    check_assignments(scenario, bookings)
 
 
 @pytest.mark.parametrize(

@@ -274,13 +274,13 @@ class RangeQueue(BatchPolicy):
         if writes:
             return self._add_substitutes(deque(writes))
         while waiting and len(writes) < MAX_BATCH_SIZE and not waiting[0].is_retried:
+            if writes and writes[0].cache_entry.cached and writes[-1].is_claim and not waiting[0].is_claim:
+                break  # The claims of an aborted batch would take other rows.
             if (write := waiting.popleft()).is_open():
                 writes.append(write)
-        # The claims then take the rows that the others return, which later batches need not replay.
-        cached_count = max(
-            (index for index, each in enumerate(writes, 1) if each.cache_entry.cached), default=0
-        )
-        return writes[:cached_count] + sorted(writes[cached_count:], key=lambda write: write.is_claim)
+        # The claims then take the rows that the others return, which later batches need not replay. A change
+        # that is withheld behind such a claim would also leave the batch unsettled.
+        return sorted(writes, key=lambda write: write.is_claim)
 
     def _add_substitutes(self, retried: deque[_Write]) -> list[_Write]:
         """Put a waiting claim, or else the last retried one, behind each new probe."""
