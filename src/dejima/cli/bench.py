@@ -142,7 +142,8 @@ def run_gimlet(
     ] = None,
     delegation: Delegation = GIMLET.delegation,
     database: Annotated[
-        DatabaseKind | None, Option(help="Every member's database; by default sqlite for `minimal`.")
+        DatabaseKind | None,
+        Option(help="By default sqlite for `minimal`. In `production`, only the fleets'."),
     ] = None,
     sql_fraction: SqlFraction = None,
     setting: SettingTexts = None,

@@ -51,9 +51,15 @@ class DatabaseSampler:
                 column = token if token in literals else column
                 literals[column] += _list_literal_values(token)
         all_literals = [literal for values in literals.values() for literal in values]
+        samples = {
+            (name, column.name): catalog.dialect.list_sample_values(column)
+            for name, table in self._tables.items()
+            for column in table.columns
+        }
         self._sources = {
             (table, column): (
-                [build_sample(column_type, index) for index in range(SAMPLE_COUNT)],
+                samples.get((table, column))
+                or [build_sample(column_type, index) for index in range(SAMPLE_COUNT)],
                 _convert_literals(literals[column.lower()], column_type),
                 _convert_literals(all_literals, column_type),
             )

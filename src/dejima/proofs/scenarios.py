@@ -68,7 +68,7 @@ def infer_column_types(obligation: Obligation) -> dict[ColumnName, ColumnType]:
         (name, column.name): next(
             item
             for item, pattern in _TYPE_PATTERNS.items()
-            if re.search(pattern, column.declared_type.lower())
+            if re.search(pattern, column.declared_type.lower().partition("(")[0])
         )
         for name, table in catalog.tables.items()
         for column in table.columns

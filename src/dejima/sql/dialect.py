@@ -130,6 +130,10 @@ class Dialect(Syntax, Protocol):
     def get_storage_test(self, declared_type: str) -> str:
         """Return a Python condition on `{0}` for values that are stored without a conversion, or ""."""
 
+    def list_sample_values(self, column: Column) -> Sequence[object]:
+        """Return values for a randomized test, if `column` refuses those of its shared type."""
+        return ()
+
     @abstractmethod
     def can_store(self, column: Column, value_type: ColumnType) -> bool:
         """Return whether a Datalog source may declare `column` as `value_type`."""

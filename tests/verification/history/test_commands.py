@@ -74,6 +74,14 @@ def test_gimlet_keeps_every_promise_through_random_faults(tmp_path):
     assert report["evidence"]["members_with_markers"] == 6
 
 
+def test_members_of_all_database_kinds_keep_every_promise_while_their_servers_are_killed(tmp_path):
+    options = ["--database=all", "--kind=kill-database", "--faults=10", "--rate=20", "--seed=2"]
+    report = run_history(tmp_path, "run", *options, "--directory", tmp_path / "gimlet")
+    assert report["evidence"]["committed_writes"] > 0
+    [server_log] = (tmp_path / "gimlet").rglob("mysql/server.log")
+    assert server_log.read_text().count("ready for connections") > 1
+
+
 def test_gimlet_keeps_every_promise_while_http_workers_are_killed(tmp_path):
     template, directory = tmp_path / "template", tmp_path / "gimlet"
     run_command(

@@ -17,6 +17,11 @@ from dejima.sql.tree import exp
 NUMERIC_TEXT_TYPES = (ColumnType.INTEGER, ColumnType.FLOAT)
 _NUMBER_TYPES = (*INTEGER_TYPES, "decimal", "float", "double")
 _CAST_TYPE_PATTERN = re.compile(r"(decimal|datetime|timestamp|date|time)(\([\d,]+\))?|float|double|json")
+_SAMPLE_VALUES: dict[str, Sequence[object]] = {
+    **dict.fromkeys(("datetime", "timestamp"), ("2000-01-01", "2000-01-02", "2000-01-03")),
+    **dict.fromkeys(("time", "year"), (1, 2, 3)),
+    "bit": (0, 1),
+}
 _SHARED_VALUE_FORMATS = {
     ColumnType.DECIMAL: "CAST({} AS DECIMAL(65, 30))",
     ColumnType.FLOAT: "CAST({} AS DOUBLE)",
@@ -95,6 +100,11 @@ class MysqlDialect(MysqlSyntax, Dialect):
 
     def get_storage_test(self, declared_type: str) -> str:
         return ""
+
+    def list_sample_values(self, column: Column) -> Sequence[object]:
+        if column.is_enum:
+            return [each.replace("''", "'") for each in re.findall("'((?:[^']|'')*)'", column.declared_type)]
+        return _SAMPLE_VALUES.get(get_base_type(column.declared_type), ())
 
     def can_store(self, column: Column, value_type: ColumnType) -> bool:
         base_types = (*TEXT_TYPES, "enum") if value_type is ColumnType.TEXT else _NUMBER_TYPES

@@ -24,6 +24,7 @@ _SETTINGS_SQL = """SET sql_mode = CONCAT(@@sql_mode, ',ANSI_QUOTES,PIPES_AS_CONC
 @cache
 def convert_statement(sql: str) -> str:
     """Keep the meaning of shared results. MySQL's `/` yields a decimal, and `now()` whole seconds."""
+    sql = re.sub(r"(\w+) ->> '(\w+)' AS BIGINT", r"JSON_VALUE(\1, '$.\2') AS SIGNED", sql)
     return re.sub(r"\b(waiting|value|\w+_mills) / ", r"\1 DIV ", sql).replace("now()", "now(6)")
 
 

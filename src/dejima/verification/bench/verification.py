@@ -6,11 +6,13 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from dejima.client import Client
+from dejima.config.mysql_url import MYSQL_PREFIX
 from dejima.model.transactions import Status
 from dejima.protocol.interface import PeerStatus
 from dejima.tools.manifest import read_manifest
 from dejima.tools.status import fetch_statuses, get_cluster_endpoints
 from dejima.verification.bench.history import Sample
+from dejima.verification.bench.mysql_sql import convert_statement
 from dejima.verification.bench.workload import LatencyClass
 
 K = TypeVar("K")
@@ -31,6 +33,8 @@ class ClusterReader:
         """Return the rows of `query` from `min_id` on. Its first column must be a key named `id`."""
         entry, authority_file = self._manifest.peers[peer], self._manifest.authority_file
         sql = f"SELECT * FROM ({query}) AS source WHERE id >= :min_id ORDER BY id LIMIT {PAGE_ROW_COUNT}"
+        if entry.database_url.startswith(MYSQL_PREFIX):
+            sql = convert_statement(sql)
         rows: Rows = {}
         with Client(
             entry.http_urls, entry.token, authority_file=authority_file, timeout_seconds=QUERY_TIMEOUT_SECONDS
