@@ -46,6 +46,8 @@ class ClaimedRange:
     trial_queue: list[ParticipantState] = field(default_factory=list)
     """The attempts whose first trial is due or running."""
     running: ParticipantState | None = None
+    lock_waiters: list[ParticipantState] = field(default_factory=list)
+    """The attempts that have left `trial_queue` to wait for locks, until they have a valid trial."""
     writers: list[ParticipantState] = field(default_factory=list)
     """The attempts that have changed the range in a claim's trial, in execution order, until their apply."""
     is_empty: bool = False
@@ -94,7 +96,7 @@ def _find_contended_key(
 
 
 def _needs_trial(participation: ParticipantState) -> bool:
-    """One that waits for locks holds up no other claim, because that wait would escape wound-wait."""
+    """One that waits for locks holds up no older claim, because that wait would escape wound-wait."""
     return participation.phase is Phase.EVALUATING and not (
         participation.awaited_locks or participation.is_queued
     )
@@ -212,8 +214,7 @@ class ClaimedRanges:
     def may_start_trial(self, claimed: ClaimedRange) -> bool:
         """Return whether a new claim can follow all writers of `claimed`, or must wait for their locks."""
         writers = self._prune_writers(claimed)
-        idle_ticks = self._clock.tick - claimed.progress_tick - self._clock.slack_ticks
-        if claimed.job_count or not writers or idle_ticks >= STALL_TICKS:
+        if claimed.job_count or not writers or self._is_stalled(claimed):
             return not claimed.job_count
         if claimed in self.queued and sum(not each.is_decided for each in writers) > _MAX_UNDECIDED_COUNT:
             return False
@@ -231,12 +232,19 @@ class ClaimedRanges:
         """A batch alternates with the other claims, of which the oldest goes first, as at every owner."""
         if claimed.running is not None and _needs_trial(claimed.running):
             return
+        claimed.lock_waiters = [
+            each
+            for each in (*claimed.lock_waiters, *(each for each in claimed.trial_queue if each.awaited_locks))
+            if each.phase is Phase.EVALUATING and not each.is_queued and each not in claimed.writers
+        ]
         queue = claimed.trial_queue = list(filter(_needs_trial, claimed.trial_queue))
         claimed.running = None
         if not queue:
             del self.active[claimed]
             return
         first = min(queue, key=lambda each: (not each.cascade.transferred_changes, each.rank))
+        if not self._is_stalled(claimed) and any(each.rank < first.rank for each in claimed.lock_waiters):
+            return  # Its locks would queue behind that attempt, and its trial would then run again.
         # Waiting here for a younger writer would escape wound-wait.
         if self.may_start_trial(claimed) or (
             not claimed.job_count
@@ -259,6 +267,9 @@ class ClaimedRanges:
         else:
             self._attempts.fail_attempt(participation, Failure())  # Its origin retries each write alone.
         return True
+
+    def _is_stalled(self, claimed: ClaimedRange) -> bool:
+        return self._clock.tick - claimed.progress_tick - self._clock.slack_ticks >= STALL_TICKS
 
     def _is_contended(self, claimed: ClaimedRange) -> bool:
         undecided_count = sum(not each.is_decided for each in claimed.writers) + len(claimed.trial_queue)
