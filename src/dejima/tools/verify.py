@@ -26,7 +26,8 @@ from dejima.tools.progress import ProgressLog
 from dejima.tools.replicas import is_peer_stopped
 from dejima.tools.status import Endpoint, Endpoints, fetch_body
 
-CONCURRENT_INITIATOR_COUNT = 8
+MIN_CONCURRENT_INITIATOR_COUNT = 8
+INITIATOR_ROUND_COUNT = 16
 STATUS_INTERVAL_SECONDS = 1.0
 
 
@@ -71,7 +72,9 @@ def verify_alliance(directory: Path, peers: set[str] | None = None) -> Report:
     assignment = _assign_groups(online, endpoints)
     with (
         ProgressLog("Comparing copies", sum(map(len, assignment.values())), "groups") as progress,
-        ThreadPoolExecutor(CONCURRENT_INITIATOR_COUNT) as pool,
+        ThreadPoolExecutor(
+            max(MIN_CONCURRENT_INITIATOR_COUNT, len(assignment) // INITIATOR_ROUND_COUNT)
+        ) as pool,
     ):
         verify_groups = partial(_verify_groups, endpoints, progress.count_item)
         for tables in pool.map(verify_groups, assignment, assignment.values()):
