@@ -80,7 +80,7 @@ def test_members_end_the_write_of_a_crashed_coordinator_and_rarely_ping_it(scena
     scenario.packets.clear()
     scenario.run_for(4.0)
 
-    assert len(scenario.list_messages(Ping, receiver=ORIGIN)) <= 2 * len(MEMBERS)
+    assert len(scenario.list_messages(Ping, receiver=ORIGIN)) <= 3 * len(MEMBERS)
 
 
 def test_members_vouch_for_a_restart_without_witnesses_a_few_at_a_time(scenario):

@@ -12,6 +12,7 @@ from dejima.protocol.outbox import Outbox
 
 _PING_INTERVAL_TICKS = 5
 _DISTANT_INTERVAL_TICKS = 100
+"""Between the pings of a distant node for which nothing waits. See `Roster.is_distant`."""
 _FAILOVER_TICKS = round(FAILOVER_TIMEOUT_SECONDS / TICK_SECONDS)
 _PROBE_GAP_TICKS = 3
 """Between a pong and the next probe. Otherwise a busy node gets a ping per tick from everyone who waits."""
@@ -161,8 +162,7 @@ class FailureDetector:
             is_silent = silence_ticks >= self.timeout_ticks // 3 + self._clock.slack_ticks
             if failover_ticks and is_silent and node not in self.unreachable:
                 self._clock.standby_wait_time = self._clock.now
-            interval_ticks = (
-                _DISTANT_INTERVAL_TICKS if self._roster.is_distant(node) else _PING_INTERVAL_TICKS
-            )
+            is_rare = tick - probe.last_demand_tick > _PING_INTERVAL_TICKS and self._roster.is_distant(node)
+            interval_ticks = _DISTANT_INTERVAL_TICKS if is_rare else _PING_INTERVAL_TICKS
             if silence_ticks % (interval_ticks + self._clock.slack_ticks // 4) == 0:
                 self._outbox.send(node, Ping(self._clock.now))

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import re
 import uuid
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from functools import partial
 from time import monotonic, time
 from typing import TYPE_CHECKING, TypeVar, TypeVarTuple, cast
@@ -252,9 +252,15 @@ class RunningPeer:
             await asyncio.sleep(DATABASE_CHECK_SECONDS)
 
     async def verify_groups(
-        self, groups: dict[str, Group], *, is_background: bool = False
+        self,
+        groups: dict[str, Group],
+        *,
+        is_background: bool = False,
+        selected_members: Container[str] | None = None,
     ) -> list[TableReport]:
-        return await self._verifier.verify_groups(groups, is_background=is_background)
+        return await self._verifier.verify_groups(
+            groups, is_background=is_background, selected_members=selected_members
+        )
 
     def set_late_outcome_listener(self, listener: ReplyCallback) -> None:
         self._peer.set_late_outcome_listener(listener)

@@ -98,7 +98,9 @@ class Resolver:
         coordinator, number = participation.attempt_id
         if is_due := age_ticks % get_width_allowance(participation.cascade.wide_group_size) == 0:
             self._outbox.send(coordinator, Query(number))
-        if (is_due or coordinator in self._detector.probes) and self._is_abandoned(participation, age_ticks):
+        if (is_due or coordinator in self._detector.unreachable) and self._is_abandoned(
+            participation, age_ticks
+        ):
             self._seal_attempt(participation)
 
     def _is_abandoned(self, participation: ParticipantState, age_ticks: int) -> bool:

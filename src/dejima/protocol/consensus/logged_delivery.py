@@ -5,7 +5,7 @@ from random import Random
 
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
-from dejima.protocol.consensus.delivery import RETRY_TICKS, Delivery, UnconfirmedCommit
+from dejima.protocol.consensus.delivery import Delivery, UnconfirmedCommit, get_retry_interval
 from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.consensus.witness_messages import CommitRecord, Trim, Trimmed
 from dejima.protocol.consensus.witness_view import WitnessView
@@ -111,7 +111,7 @@ class LoggedDelivery(Delivery):
             return
         for number, committed in self.unconfirmed.items():
             if self._clock.tick >= committed.retry_tick:
-                committed.retry_tick = self._clock.tick + RETRY_TICKS
+                committed.retry_tick = self._clock.tick + get_retry_interval(committed.record)
                 for peer in committed.remaining:
                     if not self._detector.is_unreachable(peer):
                         self.answer_query(peer, number)

@@ -4,7 +4,7 @@ import asyncio
 import random
 import secrets
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from contextlib import suppress
 from time import monotonic
 from typing import Any
@@ -37,18 +37,26 @@ class Verification:
         *,
         is_proposed: bool,
         is_background: bool,
+        selected_members: Container[str] | None = None,
     ) -> None:
-        """`suspended_members` take no part, and each member checks that it knows the same ones."""
+        """`suspended_members` take no part, and each member checks that it knows the same ones.
+
+        With `selected_members`, only their copies are compared.
+        """
         self._suspended_members = {
             name: sorted(suspended_members.intersection(group.members)) for name, group in groups.items()
         }
         self._fingerprints = {
             name: compute_fingerprint(group, self._suspended_members[name]) for name, group in groups.items()
         }
-        self._groups = groups = {
-            name: replace(
-                group, members=tuple(each for each in group.members if each not in suspended_members)
+
+        def is_compared(member: str) -> bool:
+            return member not in suspended_members and (
+                selected_members is None or member in selected_members
             )
+
+        self._groups = groups = {
+            name: replace(group, members=tuple(filter(is_compared, group.members)))
             for name, group in groups.items()
         }
         self._group_names: dict[str, list[str]] = defaultdict(list)

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 import os
+import random
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -18,6 +19,7 @@ from dejima.engine.interface import Database
 from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.protocol.messages import Stage
 from dejima.protocol.peer import Peer
+from dejima.protocol.records import GroupRecord
 from dejima.runtime.driver import Driver
 from dejima.server.service import DATABASE_CHECK_SECONDS, RunningPeer
 from dejima.server.verification.stop_stamps import StopStamp
@@ -27,6 +29,7 @@ PAUSE_FACTOR = 50
 MAX_PAUSE_SECONDS = 3600.0
 RESTART_DELAY_SECONDS = 60.0
 """A restarted peer first works off its backlog, unless it knows that its database has changed."""
+SAMPLED_MEMBER_COUNT = 4
 _FREE_SECONDS = 2.0
 """So much of a comparison does not lengthen the pause if the monitor was idle before it."""
 
@@ -115,13 +118,25 @@ class CopyMonitor:
         if version == self._version and abs(time.time() - self._verified_time) < self._interval_seconds:
             return
         comparisons = [
-            self._compare_group(name, record.definition)
+            self._compare_group(name, record.definition, self._sample_members(record))
             for name, record in self._reconfiguration.records.items()
             if record.stage in (Stage.STARTED, Stage.STOPPED)
             and (version != self._version or min(record.definition.members) == self._name)
         ]
         if all(await asyncio.gather(*comparisons)):
             self._store_version(version, time.time())
+
+    def _sample_members(self, record: GroupRecord) -> set[str] | None:
+        """Return the members with which to check this peer's own copy of a wide group, or None for all.
+
+        Otherwise each restart of any member would start a scanner at all of them.
+        """
+        group, state = record.definition, self._reconfiguration.suspensions.epochs.state
+        is_writable = record.stage is Stage.STARTED and record.group not in self._unverified_groups
+        if not (group.is_wide and is_writable) or min(group.members) == self._name:
+            return None
+        others = [each for each in group.members if each != self._name and not state.is_suspended(each)]
+        return {self._name, *random.sample(others, min(len(others), SAMPLED_MEMBER_COUNT))}
 
     def _forget_differences(self) -> None:
         """A running comparison may predate the repair, so it keeps the previous set."""
@@ -138,12 +153,14 @@ class CopyMonitor:
             self._version_file.write_text(version)
             os.utime(self._version_file, (verified_time, verified_time))
 
-    async def _compare_group(self, name: str, group: Group) -> bool:
+    async def _compare_group(self, name: str, group: Group, members: set[str] | None = None) -> bool:
         """Stop or resume the group `name` as its copies require. Return False if they are still unknown."""
         if self._reconfiguration.suspensions.epochs.state.is_suspended(self._name):
             return False
         is_background, differing_groups = name not in self._unverified_groups, self._differing_groups
-        reports = await self._service.verify_groups({name: group}, is_background=is_background)
+        reports = await self._service.verify_groups(
+            {name: group}, is_background=is_background, selected_members=members
+        )
         tables = [report.table for report in reports if report.differences]
         if not tables and any(report.error for report in reports):
             return False

@@ -1,6 +1,7 @@
 """Connects a peer's part in verifications to its state machine."""
 
 import asyncio
+from collections.abc import Container
 from contextlib import nullcontext
 
 from dejima.backends.connect import select_system
@@ -40,7 +41,12 @@ class Verifier:
         driver.poll_listeners.append(self._handle_poll)
 
     async def verify_groups(
-        self, groups: dict[str, Group], *, proposal: Proposal | None = None, is_background: bool = False
+        self,
+        groups: dict[str, Group],
+        *,
+        proposal: Proposal | None = None,
+        is_background: bool = False,
+        selected_members: Container[str] | None = None,
     ) -> list[TableReport]:
         """Groups share snapshots, so that one scan of a base table can serve all its views.
 
@@ -59,6 +65,7 @@ class Verifier:
                     else self._suspension.list_suspended_members(),
                     is_proposed=proposal is not None,
                     is_background=is_background,
+                    selected_members=selected_members,
                 )
                 self._verifications[verification.session] = verification
                 try:
