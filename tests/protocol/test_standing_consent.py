@@ -182,6 +182,37 @@ def test_published_removal_ends_the_rows_at_once_and_needs_no_edit(scenario):
     scenario.check_group(FOUNDERS)
 
 
+def test_removed_member_gets_no_write_while_it_consents_to_its_removal(scenario):
+    scenario.hold_messages(SwitchRequest)
+    scenario.publish_members("afg")
+    scenario.wait_for_message(SwitchRequest)
+    assert scenario.increment("f", "tariff") == "share_withdrawn"
+    scenario.check_group("afg")
+    assert scenario.get_value("b", "tariff") == 0
+
+
+def test_removed_one_of_the_last_two_members_gets_no_write(scenario):
+    scenario.publish_members("ab")
+    scenario.wait_for_members("ab")
+    scenario.publish_members("aj")
+    scenario.run_for(3.0)
+    assert scenario.increment("a", "tariff") == "share_withdrawn"
+    [(key, progress)] = scenario.get_changes("a").items()  # None for f and g, which its own file lists.
+    assert (key, progress.partition(",")[0]) == ("pricing/b", "b is removed")
+
+    scenario.start_join("j", "abj")
+    scenario.wait_for_members("abj")
+    scenario.publish_members("aj")
+    scenario.check_group("aj")
+    assert scenario.get_value("b", "tariff") == 0
+
+
+def test_one_of_two_simultaneous_leaves_of_the_last_required_members_succeeds(scenario):
+    scenario.edit_files("a", "bfg")
+    scenario.edit_files("b", "afg")
+    scenario.wait_until(lambda: scenario.get_members("f") in ("afg", "bfg"))
+
+
 def test_all_members_remove_the_group(scenario):
     for name in FOUNDERS:
         alliance, config = scenario.nodes[name].database.storage.files

@@ -10,6 +10,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from dejima.config.model import Group
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock
 from dejima.protocol.consensus.fencing import Fencing
@@ -101,13 +102,12 @@ class Negotiator:
             )
             self._create_proposal(target, self._roster.name if is_subject else "", is_requested=True)
         for member in self._admissions.list_removed_members(name):
-            if removal := self._create_subject_target(name, member):
-                self._create_proposal(removal, member, is_requested=True)
+            remaining = member_lists.remove_member(record.definition, member)
+            removal = self._create_proposal(self._create_target(name, remaining), member, is_requested=True)
+            removal.is_blocked = not member_lists.is_viable(remaining)
 
-    def _create_subject_target(self, name: str, subject: str) -> GroupRecord | None:
-        if definition := self._admissions.create_definition(name, subject, self.proposals.get(name)):
-            return replace(plan.replace_members(self._groups.records[name], definition), stage=Stage.STARTED)
-        return None
+    def _create_target(self, name: str, definition: Group) -> GroupRecord:
+        return replace(plan.replace_members(self._groups.records[name], definition), stage=Stage.STARTED)
 
     def handle_definition(self, sender: str, reply: DefinitionReply) -> None:
         if self._switches.is_switching(reply.group):
@@ -182,11 +182,12 @@ class Negotiator:
         is_late = self._clock.now < (self._finished_nonces.get(offer.nonce) or 0.0)
         if is_late or not offer.nonce or offer.subject == self._roster.name:
             return None
-        target = self._create_subject_target(offer.group, offer.subject)
-        if target is None or compute_fingerprint(target.definition) != offer.fingerprint:
-            self._outbox.send(sender, GroupOffer(offer.group, 0, Stage.LEFT, subject=offer.subject))
+        name = offer.group
+        definition = self._admissions.create_definition(name, offer.subject, self.proposals.get(name))
+        if definition is None or compute_fingerprint(definition) != offer.fingerprint:
+            self._outbox.send(sender, GroupOffer(name, 0, Stage.LEFT, subject=offer.subject))
         elif sender == offer.subject and offer.is_requested:
-            return self._create_proposal(target, offer.subject, is_requested=False)
+            return self._create_proposal(self._create_target(name, definition), sender, is_requested=False)
         return None
 
     def _answer_offer(self, sender: str, offer: GroupOffer, target: GroupRecord) -> bool:
@@ -247,7 +248,7 @@ class Negotiator:
     def advance_proposals(self) -> None:
         for key, proposal in list(self.proposals.items()):
             name = proposal.target.group
-            if self._switches.is_switching(name) or proposal.is_unlisted:
+            if self._switches.is_switching(name) or proposal.is_unlisted or proposal.is_blocked:
                 continue
             if self._admissions.is_joining(name) and self._clock.tick >= proposal.request_tick:
                 proposal.request_tick = self._clock.tick + _OFFER_INTERVAL_TICKS

@@ -51,15 +51,16 @@ class Files(NamedTuple):
         if peer in definition.members and not definition.has_standing_consent:
             return definition
         if peer in definition.members and peer in allowed_members:
+            target = member_lists.copy_members(definition, current)
             remaining = member_lists.select_members(current, self.alliance.peers.keys() & allowed_members)
-            return (
-                member_lists.copy_members(definition, current)
-                if member_lists.is_viable(remaining)
-                else definition
-            )
-        remaining = member_lists.remove_member(current, peer)
-        is_viable = member_lists.is_viable(member_lists.select_members(remaining, self.alliance.peers))
-        return remaining if is_viable else definition
+        else:
+            target = member_lists.remove_member(current, peer)
+            remaining = member_lists.select_members(target, self.alliance.peers)
+        if member_lists.is_viable(remaining):
+            return target
+        lists_removed_members = not set(definition.members) <= {*allowed_members, *current.members}
+        is_outdated = peer in definition.members and lists_removed_members
+        return member_lists.copy_members(definition, current) if is_outdated else definition
 
     def _retain_views(self, record: GroupRecord) -> RetainedViews | None:
         """A view that another share repeats has no rows that only the evicted members saw."""

@@ -20,6 +20,11 @@ def describe_progress(proposal: "Proposal", receiver: "CopyReceiver | None") -> 
         )
     if proposal.is_unlisted:
         return f"waiting for the authority to publish {proposal.peer} as a member"
+    if proposal.is_blocked:
+        return (
+            f"{proposal.offer.subject} is removed, but the group needs two members and one that is not "
+            "suspendable; publish it again until another has joined, or change the group at all members"
+        )
     if proposal.is_refused():
         return _describe_refusal(proposal, receiver)
     if proposal.copy is not None and proposal.copy.digests is None:

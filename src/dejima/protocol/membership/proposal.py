@@ -33,6 +33,8 @@ class Proposal:
     """The proposed views may lack values of those in effect, which no joiner may get meanwhile."""
     is_unlisted: bool = False
     """This peer would join by standing consent, but the allowlist lacks it."""
+    is_blocked: bool = False
+    """The group would not be viable without the removed subject. The proposal only withdraws its data."""
     copy: TrackedCopy | None = None
     """Of the proposed views, if this member has any and they must be compared."""
     is_omitted: bool = False

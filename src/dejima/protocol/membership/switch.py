@@ -223,6 +223,8 @@ class Switches(BatchPolicy):
         switch = self.running.get(attempt.participation.attempt_id)
         if switch is not None and (proposal := switch.proposal) is not None:
             delay_ticks = min(_MIN_RETRY_TICKS << proposal.switch_count, _MAX_RETRY_TICKS)
+            if proposal.hub:  # The switches of two hubs abort each other, so they must not repeat in step.
+                delay_ticks += proposal.offer.nonce % delay_ticks
             proposal.switch_tick, proposal.switch_count = (
                 self._clock.tick + delay_ticks,
                 proposal.switch_count + 1,

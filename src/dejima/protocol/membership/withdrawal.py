@@ -59,7 +59,8 @@ class Withdrawals:
             return False
         removed = set(record.definition.members).difference(target.definition.members)
         consenting = set(proposal.parties).difference(proposal.list_missing_consents())
-        if target.stage is Stage.LEFT or not removed <= consenting:
+        # With a subject, the allowlist or an eviction has removed it, whether it consents or not.
+        if target.stage is Stage.LEFT or proposal.offer.subject or not removed <= consenting:
             return True
         if (view := plan.get_proposed_view(record, target)) == name:
             return False
