@@ -227,6 +227,22 @@ def test_receipts_begin_and_end_with_a_change_of_the_group(start_alliance):
         assert request_receipt(cluster, "a", transaction_id, "b").status_code == 404
 
 
+def test_members_that_stop_right_after_the_end_of_receipts_sign_on_request(start_alliance):
+    alliance = enable_receipts(create_item_alliance("ab"))
+    cluster = start_alliance(alliance)
+    transaction_id, change = increment_row(cluster, "a", 1)
+    enable_receipts(alliance, is_enabled=False)
+    (cluster.directory / "alliance.toml").write_text(tomli_w.dumps(alliance.document))
+    assert run_command("reconfigure", cluster.directory).returncode == 0
+    cluster.stop_all_nodes()
+    for peer in "ab":  # As if neither had signed yet.
+        cluster.corrupt_database(peer, "DELETE FROM dejima_receipts")
+
+    cluster.start_all_nodes()
+
+    assert wait_for_changes(cluster, "a", transaction_id, "b") == [change]
+
+
 @ON_BOTH_DATABASES
 def test_receipt_expires_after_its_own_retention(start_alliance, postgresql_peers):
     alliance = enable_receipts(create_item_alliance("ab", idempotency_retention_seconds=1))

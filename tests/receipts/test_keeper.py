@@ -251,6 +251,22 @@ def test_lost_batches_are_requested_after_a_restart_and_in_parts(monkeypatch):
     assert group.list_values(transaction_id) == list(range(3000))
 
 
+def test_large_transaction_has_no_receipt_while_only_some_changes_are_stored(monkeypatch):
+    monkeypatch.setattr(keeper, "MAX_COMMIT_BYTES", 1)
+    group, change_counts = Group(), set()
+    member, transaction_id = group.members["a"], group.commit_values(*range(3000))
+
+    async def store_and_export(rows):
+        await Member.store_rows(member, rows)
+        receipt = group.export_receipt(transaction_id, signer="a")
+        change_counts.add(len(receipt.changes) if isinstance(receipt, Receipt) else 0)
+
+    member.store_rows = store_and_export
+    group.run_seconds(signers="a")
+
+    assert change_counts == {0, 3000}
+
+
 def test_member_that_did_not_vote_gets_no_batch_and_is_not_awaited():
     group = Group("abc")
     first_id, second_id = group.commit_values(1), group.commit_values(2, voters="abc")

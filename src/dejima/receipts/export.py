@@ -44,19 +44,20 @@ def export_receipt(reader: Reader, own_name: str, query: ReceiptQuery) -> Receip
     if not changes:
         return MissingReceipt(
             f"{own_name} has no such change of transaction_id={query.transaction_id!r} that "
-            f"signer={query.signer!r} voted for: it is under 2 s old, aborted or expired, or its table "
-            "lacks `receipts = true`"
+            f"signer={query.signer!r} voted for: it is still being signed, aborted or expired, or its "
+            "table lacks `receipts = true`"
         )
     receipt, batches = Receipt(1, query.signer, [], []), rows.read_batches(reader, changes)
     certificates = rows.read_certificates(reader, (batch for each in batches.values() for batch in each))
-    receipt.certificates = [certificate.decode() for certificate in certificates.values()]
     for key, unproved in changes.items():
         for batch in batches[key]:
             digests = split_digests(batch.digests)
             if batch.certificate_id not in certificates or unproved.keys().isdisjoint(digests):
                 continue
             tree = MerkleTree(batch.salt_seed, digests)
-            certificate_index = list(certificates).index(batch.certificate_id)
+            if (certificate := certificates[batch.certificate_id].decode()) not in receipt.certificates:
+                receipt.certificates.append(certificate)
+            certificate_index = receipt.certificates.index(certificate)
             for index, digest in enumerate(digests):
                 if (proved := unproved.pop(digest, None)) is not None:
                     salt, path = derive_salt(batch.salt_seed, digest), tree.list_path(index)
@@ -73,8 +74,10 @@ def _iterate_changes(
     reader: Reader, own_name: str, query: ReceiptQuery
 ) -> Iterator[tuple[BatchKey, bytes, Change]]:
     """Yield each change once, with its digest. A restart or a cycle of groups can store one twice."""
-    seen_digests = set()
+    seen_digests, progress = set(), rows.read_progress(reader)
     for entry in rows.iterate_stored_changes(reader, query.transaction_id):
+        if progress is None or entry.position > progress.position:
+            return  # A large commit is stored in several parts, and some may be missing.
         if query.signer in (own_name, *entry.other_members) and query.group in (None, entry.group):
             for encoded in entry.changes:
                 change, digest = msgspec.json.decode(encoded, type=Change), compute_digest(encoded)

@@ -61,6 +61,8 @@ class ReceiptKeeper:
         self._unchecked = set(self.awaited)
         self._rows: dict[tuple[str, str], bytes] = {}
         self._byte_count = 0
+        self._has_new_rows = False
+        """Since the progress was last stored."""
         self._unsent: defaultdict[tuple[str, str, int], list[SignedBatch]] = defaultdict(list)
         """By group, recipient and second."""
         self._certificates: dict[str, bytes] = {}
@@ -147,6 +149,7 @@ class ReceiptKeeper:
             self._host.send_message(sender, reply)
 
     async def _add_rows(self, *new_rows: ReceiptRow) -> None:
+        self._has_new_rows = True
         for key, part, value in new_rows:
             self._rows[key, part] = value
             self._byte_count += len(value)
@@ -161,9 +164,9 @@ class ReceiptKeeper:
     async def flush_work(self, *, renews_progress: bool = False) -> None:
         """Store the new rows with the progress, and then send the new batches."""
         is_behind = self.position - self._stored_position > MAX_UNSTORED_POSITION_COUNT
-        if self._rows or is_behind or renews_progress:
+        if self._has_new_rows or is_behind or renews_progress:
             key, part, value = rows.create_progress_row(Progress(self.position, list(self.awaited)))
-            self._rows[key, part], self._stored_position = value, self.position
+            self._rows[key, part], self._stored_position, self._has_new_rows = value, self.position, False
             await self._store_rows()
         for (group, member, second), batches in self._unsent.items():
             certificates = [self._certificates[each] for each in {batch.certificate_id for batch in batches}]

@@ -33,6 +33,8 @@ class StoredChanges(Struct, array_like=True, gc=False):
     group: str
     other_members: tuple[str, ...]
     second: int
+    position: int
+    """Of the commit. All its changes are stored once `Progress.position` has reached it."""
     changes: list[bytes]
     """Each is an encoded `Change`."""
 

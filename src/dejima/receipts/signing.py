@@ -33,17 +33,17 @@ def iterate_entries(commit: SharedCommit) -> Iterator[StoredChanges]:
     second = commit.timestamp // 1_000_000
     for each in commit.groups:
         for transaction_id, pairs in groupby(each.iterate_changes(), itemgetter(0)):
-            changes = []
+            changes, head = [], (transaction_id, each.group, each.other_members, second, commit.position)
             for _, (table, _, before, after) in pairs:
                 old, new = (_name_values(each.columns[table], row) for row in (before, after))
                 changes.append(
                     encode_change(Change(commit_time, each.group, new, old, table, transaction_id))
                 )
                 if len(changes) == _MAX_ENTRY_CHANGE_COUNT:
-                    yield StoredChanges(transaction_id, each.group, each.other_members, second, changes)
+                    yield StoredChanges(*head, changes)
                     changes = []
             if changes:
-                yield StoredChanges(transaction_id, each.group, each.other_members, second, changes)
+                yield StoredChanges(*head, changes)
 
 
 def _name_values(columns: Sequence[str], row: Row | None) -> dict[str, Any] | None:

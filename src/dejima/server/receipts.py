@@ -97,6 +97,7 @@ class ReceiptService:
     async def _run_passes(self) -> None:
         if not self._is_enabled:
             await self._has_work.wait()
+            self._end_position = self._peer.position  # The last process may have stopped before it signed.
         from dejima.receipts.keeper import MAX_UNSTORED_POSITION_COUNT, ReceiptKeeper  # Loads `cryptography`.
 
         # Without a stored progress, a crash may have followed the first commits with receipts.

@@ -1,10 +1,14 @@
 """Selects the changes of an execution that need receipts."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import chain
+from operator import attrgetter
 
 from msgspec import msgpack
 
-from dejima.engine.chunks.encoding import get_chunks
+from dejima.engine.amendments.versions import decode_version
+from dejima.engine.chunks.encoding import expand_changes, get_chunks, unpack_changes
 from dejima.engine.commits.shared_changes import GroupChanges
 from dejima.engine.interface import Accepted, Commit
 from dejima.model.changes import RowChange
@@ -42,6 +46,21 @@ def _iterate_steps(
         if result.key_changes is None:
             yield from ((index, group, changes) for group, changes in result.get_net_changes().items())
         else:  # The result of a large step omits its incoming changes.
+            by_group = defaultdict(list)
             for group, step_index, change in participation.cascade.list_propagated_changes():
                 if step_index == index:
-                    yield index, group, [change]
+                    by_group[group].append(change)
+            for group, changes in by_group.items():
+                yield from ((index, group, part) for part in _split_net_changes(changes))
+
+
+def _split_net_changes(changes: list[RowChange]) -> list[list[RowChange]]:
+    """Return each packed change in its own list, and of an amended row only the last round's version."""
+    packed = [[change] for change in changes if get_chunks([change])]
+    unpacked = [change for change in changes if not get_chunks([change])]
+    first_changes = [unpack_changes(get_chunks(each)[0])[0] for each in packed]  # Amended rows come first.
+    if not any(decode_version(change).round_number for change in chain(first_changes, unpacked)):
+        return [*packed, unpacked]
+    versions = (decode_version(each) for change in changes for each in expand_changes([change]))
+    latest = {version[:2]: version[:4] for version in sorted(versions, key=attrgetter("round_number"))}
+    return [list(latest.values())]
