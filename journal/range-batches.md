@@ -40,7 +40,7 @@ A refused step changes the row of every later one. The plan was to withdraw one 
 waiting claim. That needs a new kind of revision, and conditions that survive it. The same choice of rows works across attempts
 without any change to the protocol: the retry runs the refused step as a probe and puts a substitute behind it. All other steps
 then meet the rows that their members have already accepted, so only the substitutes can fail, and all refusals of a batch are
-settled together. The price is one more trial of the aborted batches.
+settled together. The price is one more trial of the aborted batches, which [their owner now omits](step-cache.md).
 
 If one row is refused for every claim, each substitute fails in turn (`SUBSTITUTE_WITHOUT_END` in `model/range_batches.pml`). After
 two rounds, all remaining steps therefore become probes.
