@@ -28,7 +28,7 @@ from dejima.rules.views.syntax import UnsupportedViewError
 from dejima.rules.views.visibility import Cell, list_hiding_cells
 from dejima.sql.catalog import Catalog
 from dejima.sql.text import quote_name
-from dejima.sql.tokens import split_words
+from dejima.sql.tokens import mask_constants, split_words
 
 
 class SharedView:
@@ -237,6 +237,7 @@ def compile_shares(
         backend, [get_sql_name(share) for share in config.shares], backend.catalog.unmanaged_tables
     )
     views, compiled = {}, {}
+    lookup_shapes: set[str] = set()  # Another lookup of such a shape is compiled at its first use.
     for (share, table), (plan, description) in zip(shares, plans, strict=True):
         if cached := reusable.get(name := get_sql_name(share)):
             putback, prepared = cached.putback, cached.prepared_putback
@@ -247,7 +248,10 @@ def compile_shares(
         if cached:  # Its other statements are compiled at their first use.
             statements = [(_get_view_key(share), sql) for sql in cached.claim_statements]
         else:
-            statements = [(_get_view_key(share), view.get_lookup_sql(table.key))]
+            lookup_sql = view.get_lookup_sql(table.key)
+            shape = mask_constants(lookup_sql, backend.catalog.dialect)
+            statements = [] if shape in lookup_shapes else [(_get_view_key(share), lookup_sql)]
+            lookup_shapes.add(shape)
             statements += ((each.key, each.sql) for each in view.prepared_putback.list_statements())
         claim_statements = []
         for key, sql in statements:

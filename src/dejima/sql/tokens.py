@@ -1,6 +1,7 @@
 """The lexer. It is lossless, takes linear time and is fast enough to run on every write."""
 
 from collections.abc import Callable
+from functools import lru_cache
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -45,6 +46,13 @@ def normalize_name(token: str, syntax: Syntax) -> str:
 def split_words(sql: str, syntax: Syntax) -> list[str]:
     """Return the normalized tokens of `sql`, without blanks."""
     return [normalize_name(token, syntax) for token in syntax.split_tokens(sql) if not is_blank(token)]
+
+
+@lru_cache(4096)
+def mask_constants(sql: str, syntax: Syntax) -> str:
+    """Return `sql` with the same value in all integers and in all strings."""
+    tokens = syntax.split_tokens(sql)
+    return "".join("0" if each.isdecimal() else "''" if each[0] == "'" else each for each in tokens)
 
 
 def replace_parameters(sql: str, syntax: Syntax, get_replacement: Callable[[str], str]) -> str:

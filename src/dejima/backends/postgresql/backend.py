@@ -44,6 +44,7 @@ from dejima.model.transactions import StatementResult, Status
 from dejima.rules.views.inspection import ViewInspector
 from dejima.sql.catalog import Catalog
 from dejima.sql.templates import CACHE_SIZE
+from dejima.sql.tokens import mask_constants
 
 _current_state: ContextVar[TrialState | None] = ContextVar("trial_state", default=None)
 _current_spill: ContextVar[Spill | None] = ContextVar("spill", default=None)
@@ -83,6 +84,9 @@ class PostgresqlBackend:
         self._peer = peer
         self._schema = schema
         self._pool = pool
+        self._view_shapes: set[str] = set()
+        tables = schema.catalog.tables.values()
+        self._has_collations = any(column.collation for table in tables for column in table.columns)
         self._oversized = OversizedStatements()
         self._deferred = DeferredConstraints(
             schema.tables, checks_all_deferrable=schema.may_defer_constraints
@@ -122,7 +126,13 @@ class PostgresqlBackend:
             time_zone = (connection.libpq.parameter_status(b"TimeZone") or b"").decode()
             for (column, column_type), type_oid in zip(columns.items(), type_oids, strict=True):
                 check_shared_type(column, column_type, type_oid, time_zone)
-            self._pool.define_shared_view(name, list(columns), select_sql, type_oids)
+            # One view of a shape shows all errors but those of collations. Dropping 1,000 takes 0.4 s.
+            shape = mask_constants(select_sql, self.catalog.dialect)
+            if shape in self._view_shapes and not self._has_collations:
+                self._pool.declare_shared_view(name, list(columns), select_sql, type_oids)
+            else:
+                self._pool.define_shared_view(name, list(columns), select_sql, type_oids)
+                self._view_shapes.add(shape)
         return type_oids
 
     def restore_shared_table(

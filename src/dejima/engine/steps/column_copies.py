@@ -81,28 +81,38 @@ class ColumnCopyRunner:
         self._executor = executor
         self._backend = executor.backend
         self.get_plan = cache(self._compile_plan)
-        """Takes a group and a shared table. Compiling one plan visits all views."""
+        """Takes a group and a shared table."""
+        self._copies: dict[object, ColumnCopy | None] = {}
+        """By all that `find_column_copy` reads, which is the same for most shares of a hub."""
+        self._has_request_checks = cache(self._find_request_checks)
 
     def _compile_plan(self, group: str, shared_table: str) -> CopyPlan | None:
         if (view := self._runner.views.get((group, shared_table))) is None:
             return None
-        copy = find_column_copy(view.putback, view.shared_table, self._backend.catalog)
-        if copy is None or view.putback.amended_columns:
+        putback, columns = view.putback, tuple(view.shared_table.columns.items())
+        key = putback.is_row_wise, tuple(each.sql for each in putback.on_update or ()), columns
+        if key not in self._copies:
+            self._copies[key] = find_column_copy(putback, view.shared_table, self._backend.catalog)
+        if (copy := self._copies[key]) is None or putback.amended_columns:
             return None
         if self._runner.partial_inputs.has_hiding_groups(view):
             return None
         table = copy.table.name
         projections = self._runner.maintainer.get_complete_projections(table)
-        if not projections or any(
+        if not projections or self._has_request_checks(table):
+            return None
+        return CopyPlan(view, copy, self._backend.layouts[table].columns, projections)
+
+    def _find_request_checks(self, table: str) -> bool:
+        """Return whether a rule of any view must see the requests or the changes of `table`."""
+        return any(
             table in each.putback.constrained_tables
             or (
                 (each.preconditions or each.origin_checks or each.putback.has_request_constraints)
                 and table in each.base_tables
             )
             for each in self._runner.views.values()
-        ):
-            return None
-        return CopyPlan(view, copy, self._backend.layouts[table].columns, projections)
+        )
 
     def run_steps(self, steps: Sequence[Step]) -> list[StepResult]:
         """Like `StepRunner.run_steps`. Afterwards the trial must end, since it lacks the last operations."""

@@ -35,7 +35,7 @@ from dejima.engine.migrations.table_selection import (
 from dejima.errors import ConfigurationError
 from dejima.sql.catalog import Catalog
 from dejima.sql.definitions import Trigger
-from dejima.sql.tokens import split_words
+from dejima.sql.tokens import mask_constants, split_words
 
 _TRIGGER_ROW_BIT, _TRIGGER_BEFORE_BIT = 1, 2
 _TRIGGER_EVENT_BITS = {"insert": 4, "delete": 8, "update": 16}
@@ -173,6 +173,7 @@ class MemberSchema:
 
     def _find_view_relations(self, view_queries: list[str]) -> set[str]:
         found: set[str] = set()
+        view_queries = list({mask_constants(sql, POSTGRESQL_SYNTAX) for sql in view_queries})
         while view_queries:
             names = (
                 self._graph.find_relations(remove_column_names(view_queries.pop(), POSTGRESQL_SYNTAX)) - found
