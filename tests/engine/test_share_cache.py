@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from dejima.backends.postgresql.backend import EAGER_VIEW_COUNT
 from dejima.config.model import RejectRule
 from dejima.engine import shares
 from dejima.errors import ConfigurationError
@@ -92,6 +93,25 @@ def test_client_writes_an_unchanged_shared_table(open_member, reinstall):
         assert refusal.code == "database_busy"
 
     assert member.commit_statements(statement).changes == {"g0": [("t", (1,), (1, 0), (1, 7))]}
+
+
+def test_hub_runs_a_rule_that_reads_one_of_many_views_of_one_shape(open_member):
+    owners = range(EAGER_VIEW_COUNT + 2)
+    rule = RejectRule(when=f"EXISTS (SELECT 1 FROM g{owners[-1]}_t)", message="the last owner has items")
+    member = open_member(SCHEMA, define_owner_share(0, reject=(rule,)), *map(define_owner_share, owners[1:]))
+    assert update_value(member, 0, 5).steps[0].refusal is None
+
+    member.commit_statements(f"INSERT INTO item VALUES (9, {owners[-1]}, 0)")
+
+    assert update_value(member, 0, 5).steps[0].refusal.message == rule.message
+
+
+def test_views_of_one_shape_keep_their_own_constants(open_member):
+    member = open_member(SCHEMA, *map(define_owner_share, range(3)))
+
+    for owner in range(3):
+        change = ("t", (owner + 1,), (owner + 1, 0), (owner + 1, 7))
+        assert update_value(member, owner, 7).steps[0].changes == {f"g{owner}": [change]}
 
 
 def test_other_schema_compiles_all_shares(open_member, reinstall):

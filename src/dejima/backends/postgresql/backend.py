@@ -44,7 +44,10 @@ from dejima.model.transactions import StatementResult, Status
 from dejima.rules.views.inspection import ViewInspector
 from dejima.sql.catalog import Catalog
 from dejima.sql.templates import CACHE_SIZE
-from dejima.sql.tokens import mask_constants
+from dejima.sql.tokens import mask_constants, split_words
+
+EAGER_VIEW_COUNT = 16
+"""A connection may get further shared views only once a statement needs any."""
 
 _current_state: ContextVar[TrialState | None] = ContextVar("trial_state", default=None)
 _current_spill: ContextVar[Spill | None] = ContextVar("spill", default=None)
@@ -128,7 +131,8 @@ class PostgresqlBackend:
                 check_shared_type(column, column_type, type_oid, time_zone)
             # One view of a shape shows all errors but those of collations. Dropping 1,000 takes 0.4 s.
             shape = mask_constants(select_sql, self.catalog.dialect)
-            if shape in self._view_shapes and not self._has_collations:
+            is_hub = len(self._pool.shared_views) >= EAGER_VIEW_COUNT
+            if is_hub and shape in self._view_shapes and not self._has_collations:
                 self._pool.declare_shared_view(name, list(columns), select_sql, type_oids)
             else:
                 self._pool.define_shared_view(name, list(columns), select_sql, type_oids)
@@ -144,6 +148,8 @@ class PostgresqlBackend:
         query = build_query(sql, needs_custom_plan=self._needs_custom_plan(sql))
         self.store.sequences.observe_sql(sql)
         if _current_state.get() is None:  # In a trial, its execution follows at once.
+            if not self._pool.shared_views.keys().isdisjoint(split_words(sql, self.catalog.dialect)):
+                self._pool.require_shared_views()
             with _translate_errors(), self._pool.use_connection() as connection:
                 describe_query(connection, query)
         return query
