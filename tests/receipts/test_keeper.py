@@ -167,6 +167,16 @@ def test_any_alteration_fails():
             verify_receipt(json.dumps(altered).encode(), AUTHORITY.certificate)
 
 
+def test_inserted_value_with_a_repeated_key_fails():
+    group = Group()
+    transaction_id = group.commit_values(5)
+    group.run_seconds()
+    content = msgspec.json.encode(group.export_receipt(transaction_id))
+
+    with pytest.raises(ReceiptError, match="has the key 'value' 2 times"):
+        verify_receipt(content.replace(b'"new":{', b'"new":{"value":9,'), AUTHORITY.certificate)
+
+
 def test_another_signer_or_authority_fails_with_its_cause():
     group = Group()
     transaction_id = group.commit_values(5)

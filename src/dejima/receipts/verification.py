@@ -1,5 +1,7 @@
 """Verifies a receipt offline, with only the authority's certificate."""
 
+import json
+from collections import Counter
 from datetime import datetime
 
 import msgspec
@@ -13,6 +15,7 @@ def verify_receipt(content: bytes, authority_certificates: bytes) -> Receipt:
     """Return the receipt in `content`, or raise `ReceiptError` unless its signer has signed every change."""
     try:
         receipt = msgspec.json.decode(content.decode("utf-8-sig"), type=Receipt)
+        json.loads(content, object_pairs_hook=_reject_repeated_keys)
         certificates = [
             NodeCertificate(each.encode(), authority_certificates) for each in receipt.certificates
         ]
@@ -29,6 +32,13 @@ def verify_receipt(content: bytes, authority_certificates: bytes) -> Receipt:
         if cause := _find_flaw(proved, certificates):
             raise ReceiptError(f"changes[{index}] {cause}")
     return receipt
+
+
+def _reject_repeated_keys(pairs: list[tuple[str, object]]) -> None:
+    """Only the last value of a key is verified, but a person or another parser may read the first."""
+    for key, count in Counter(key for key, _ in pairs).items():
+        if count > 1:
+            raise ReceiptError(f"the receipt has been altered: an object has the key {key!r} {count} times")
 
 
 def _find_flaw(proved: ProvedChange, certificates: list[NodeCertificate]) -> str:
