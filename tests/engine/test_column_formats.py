@@ -47,6 +47,29 @@ def test_installation_refuses_several_formats_and_names_a_conversion(sqlite_url,
         assert list(map(parse_text, stored_texts)) == [parse_text(str(text)) for text in texts]
 
 
+def test_conversion_keeps_the_references_to_a_mixed_column(sqlite_url):
+    schema = f"""{SCHEMA} INSERT INTO slot (device) VALUES ('{UPPER_KEY}'), ('{OTHER_KEY}');
+        CREATE TABLE lease (device UUID PRIMARY KEY REFERENCES slot (device));
+        CREATE TABLE bill (id INTEGER PRIMARY KEY, device TEXT REFERENCES lease);
+        INSERT INTO lease VALUES ('{UPPER_KEY}'); INSERT INTO bill VALUES (1, '{UPPER_KEY}')"""
+    with pytest.raises(ConfigurationError) as refusal:
+        Member(sqlite_url, schema)
+    with closing(apsw.Connection(sqlite_url.removeprefix("sqlite:///"))) as connection:
+        connection.execute(str(refusal.value).partition("convert it: ")[2])
+    with closing(Member(sqlite_url, schema)) as member:
+        sql = "SELECT device FROM slot JOIN lease USING (device) JOIN bill USING (device)"
+        assert member.select_rows(sql) == [(str(KEY),)]
+
+
+@pytest.mark.parametrize(
+    ("default_sql", "expected_text"), [("'AB' || hex(zeroblob(15))", KEY.hex.upper()), ("uuid()", str(KEY))]
+)
+def test_first_parameter_takes_the_format_of_the_default(sqlite_url, default_sql, expected_text):
+    with closing(Member(sqlite_url, SCHEMA.replace("UNIQUE", f"DEFAULT ({default_sql})"))) as member:
+        member.commit_statements(bind_uuid(member, "INSERT INTO slot (device) VALUES (:key)"))
+        assert member.select_rows("SELECT device FROM slot") == [(expected_text,)]
+
+
 @pytest.mark.parametrize(
     ("column", "texts", "other_text"),
     [
@@ -100,6 +123,19 @@ def test_column_that_an_earlier_release_left_mixed_opens_and_can_be_converted(sq
         member.commit_statements("UPDATE slot SET device = lower(device)")
         member.restart()
         assert member.get_refusal(bind_uuid(member, insertion)).code == "unique_violation"
+
+
+def test_every_comparison_finds_a_late_value_of_a_mixed_column(sqlite_url):
+    script = ";".join(build_insertion(index, "device", UUID(int=index + 10)) for index in range(100))
+    with closing(Member(sqlite_url, SCHEMA + script)) as member:
+        with closing(apsw.Connection(sqlite_url.removeprefix("sqlite:///"))) as connection:
+            connection.config(apsw.SQLITE_DBCONFIG_ENABLE_TRIGGER, 0)
+            connection.execute(build_insertion(100, "device", UPPER_KEY))
+        member.restart()
+        for condition in ("device >= :key", ":key = device", "device IN (:key)", "NOT (device <> :key)"):
+            for negation, expected_count in ("", 1), ("NOT", 100):
+                query = bind_uuid(member, f"SELECT count(*) FROM slot WHERE {negation} ({condition})")
+                assert member.reader.execute_query(query, 60).rows == [(expected_count,)], query.sql
 
 
 @pytest.mark.parametrize(("type_name", "text"), [("UUID", UPPER_KEY), ("char(32)", KEY.hex)])

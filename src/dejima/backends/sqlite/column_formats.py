@@ -62,6 +62,8 @@ class _Column(NamedTuple):
     type_name: str
     image_index: int
     is_unique: bool
+    default_formats: Formats
+    """The formats that fit a value of its DEFAULT clause."""
 
 
 class ColumnFormats:
@@ -81,7 +83,9 @@ class ColumnFormats:
             for each in definition.columns:
                 if (type_name := get_column_type(each.declared_type)) in FORMATS and not each.is_generated:
                     index = table.layout.columns.index(each.name)
-                    column = _Column((name, each.name), type_name, index, each.name in unique_names)
+                    default_formats = _find_default_formats(run_query, each.default_sql, type_name)
+                    is_unique = each.name in unique_names
+                    column = _Column((name, each.name), type_name, index, is_unique, default_formats)
                     self.columns_by_table.setdefault(name, []).append(column)
                     self._columns[column.name] = column
             for key in definition.foreign_keys:
@@ -120,13 +124,22 @@ class ColumnFormats:
         for table, name in (each for each, formats in self._committed.items() if not formats):
             type_name = self._columns[table, name].type_name
             cause = f"column {table}.{name} has {type_name.upper()} values in several text formats"
-            sql = _CONVERSION_SQL[type_name].format(quote_name(table), quote_name(name))
+            columns = self._list_referential_closure((table, name))
+            sql = "; ".join(_CONVERSION_SQL[type_name].format(*map(quote_name, each)) for each in columns)
             fix = f"declare it as TEXT, or convert it: {sql}"
             if is_first_start:
                 raise ConfigurationError(file, "database", cause, fix)
-            logger.warning(
-                "mixed_column_formats", extra={"cause": cause, "fix": f"run this, and restart: {sql}"}
-            )
+            fix = f"put this into migration.sql, and run `dejima reconfigure`: {sql}"
+            logger.warning("mixed_column_formats", extra={"cause": cause, "fix": fix})
+
+    def _list_referential_closure(self, name: ColumnName) -> list[ColumnName]:
+        """Return `name` and each column that foreign keys connect it to. All must keep equal texts."""
+        names = [name]
+        for each in names:
+            names += [
+                other for other in dict.fromkeys(self._linked_columns.get(each, ())) if other not in names
+            ]
+        return names
 
     def register_views(self, views: Iterable["SharedView"]) -> None:
         """Make the putbacks of `views` receive each UUID outside a key in the format of its base column."""
@@ -162,7 +175,7 @@ class ColumnFormats:
         return converted
 
     def _format_value(self, column: _Column, value: Any) -> Any:
-        """Among several candidates, choose that of a related column, so that joins find the value."""
+        """Among several candidates, choose that of the default, or of a related column for its joins."""
         if (text := get_canonical_text(value, column.type_name)) is None:
             return value
         formats = self._get_formats(column.name)
@@ -170,7 +183,8 @@ class ColumnFormats:
             if len({each.format_value(text) for each in formats}) <= 1:
                 break
             related = FORMATS[column.type_name][:1] if name in self._shared_keys else self._get_formats(name)
-            formats = tuple(each for each in formats if each in related) or formats
+            for preferred in (related, self._columns[name].default_formats):
+                formats = tuple(each for each in formats if each in preferred) or formats
         return formats[0].format_value(text) if formats else text
 
     def _list_related_columns(self, column: _Column) -> Iterator[ColumnName]:
@@ -228,6 +242,13 @@ class ColumnFormats:
                 )
             if commit.chunks:
                 self.scan_undecided_columns()
+
+
+def _find_default_formats(run_query: RunQuery, default_sql: str | None, type_name: str) -> Formats:
+    with suppress(StepError):  # It may call a function that this connection lacks.
+        for (value,) in run_query(f"SELECT {default_sql}") if default_sql else ():
+            return narrow_formats(FORMATS[type_name], value, type_name)
+    return FORMATS[type_name]
 
 
 def _narrow_by_rows(formats: Formats, column: _Column, operations: Iterable[Operation]) -> Formats:
