@@ -48,6 +48,7 @@ from dejima.protocol.sequencer.barrier import SnapshotBarrier
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.status import create_status
 from dejima.protocol.transactions.clients import ClientRequests
+from dejima.protocol.transactions.deferral import RefusalDeferrer
 from dejima.protocol.transactions.digest_store import KeyDigestStore
 from dejima.protocol.transactions.reservation_host import ReservationHost
 from dejima.protocol.transactions.reservations import Reservations
@@ -240,6 +241,9 @@ class PeerAssembly(AttemptHost):
             self._digest_store.record_earlier_members,
             recovered.suspension,
         )
+        deferrer = RefusalDeferrer(roster, clock, detector, groups, transactions)
+        transactions.defer_refusal = deferrer.defer_refusal
+        self.reconfiguration.suspensions.epochs.listeners.append(deferrer.record_epochs)
         groups.suspension_listeners.append(self._router.clear_routes)
         self.reconfiguration.listeners.append(self._router.clear_routes)
         links.has_database_problem = lambda: (

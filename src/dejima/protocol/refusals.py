@@ -6,6 +6,7 @@ from msgspec import structs
 
 from dejima.model.transactions import Refusal, Status
 
+MEMBER_SUSPENDED = "member_suspended"
 NON_CONVERGENT = "non_convergent"
 NOT_TRANSFERABLE = "not_transferable"
 ROW_CONSTRAINT_CODES = ("check_violation", "not_null_violation")
@@ -36,7 +37,7 @@ def create_unreachable_refusal(node: str) -> Refusal:
 
 def create_suspension_refusal(member: str, subject: str = "the write") -> Refusal:
     message = f"{subject} needs member {member}, which is suspended"
-    return Refusal(Status.UNAVAILABLE, "member_suspended", message, member)
+    return Refusal(Status.UNAVAILABLE, MEMBER_SUSPENDED, message, member)
 
 
 def create_overload_refusal(peer: str) -> Refusal:

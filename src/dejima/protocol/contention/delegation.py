@@ -197,7 +197,7 @@ class ContentionRouter:
         del self._delegations[ticket]
         self._transactions.drop_ticket(transaction)
         if reply is not None and reply.refusal is not None and self._is_final(delegation, reply.refusal):
-            self._transactions.refuse_transaction(transaction, reply.refusal)
+            self._transactions.refuse_or_defer(transaction, reply.refusal)
             if reply.refusal.status is not Status.REJECTED:
                 self._hot_keys.record_refusal(delegation.message.host)
         elif reply is None:

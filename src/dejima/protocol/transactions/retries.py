@@ -13,6 +13,7 @@
 | `Diverted` | enter the contention queue | | |
 
 In place of a refusal for an unavailable member, a write is retried alone while `Header.retry_limit` permits.
+After that, `RefusalDeferrer` can make it wait for the member's suspension.
 """
 
 from dataclasses import dataclass
@@ -163,7 +164,7 @@ class RetryTable:
         is_repeatable = transaction.source is None and (captured is None or captured.connection_id is None)
         may_succeed = refusal.status is Status.UNAVAILABLE and transaction.unavailable_count < retry_limit
         if not (is_repeatable and may_succeed):
-            return self._transactions.refuse_transaction(transaction, refusal)
+            return self._transactions.refuse_or_defer(transaction, refusal)
         self._outbox.counters["absence_retries"] += 1
         transaction.unavailable_count += 1
         transaction.may_queue, transaction.is_probe, transaction.max_step_count = False, None, 1

@@ -72,6 +72,7 @@ class TransactionTable:
         self.rejections: Counter[tuple[str, str]] = Counter()
         """By code and rule, the writes of other origins that this peer has rejected."""
         self.on_late_outcome: ReplyCallback = lambda _: None
+        self.defer_refusal: Callable[[Transaction, Refusal], bool] = lambda *_: False
         self._early_keys: RecentMap[str, bool] = RecentMap(2048)
         """Keys that were reported before the rest of their attempt."""
         self._recent_refusals: RecentMap[str, Outcome] = RecentMap(2048)
@@ -222,6 +223,11 @@ class TransactionTable:
             self._recent_refusals.put(transaction.key, outcome)
         self.finish_transaction(transaction)
 
+    def refuse_or_defer(self, transaction: Transaction, refusal: Refusal) -> None:
+        """Like `refuse_transaction`, unless `RefusalDeferrer` takes the write."""
+        if not self.defer_refusal(transaction, refusal):
+            self.refuse_transaction(transaction, refusal)
+
     def refuse_overloaded(self, transaction: Transaction, code: str, message: str) -> None:
         self.refuse_transaction(transaction, Refusal(Status.OVERLOADED, code, message, self._roster.name))
 
@@ -239,7 +245,9 @@ class TransactionTable:
 
     def refuse_if_late(self, transaction: Transaction, *, may_be_local: bool = False) -> bool:
         limit_ms = self._roster.alliance.settings.max_queue_delay_ms
-        start_time = max(transaction.arrival_time, self._clock.get_backlog_end_time())
+        start_time = max(
+            transaction.arrival_time, transaction.deferral_end_time, self._clock.get_backlog_end_time()
+        )
         if is_late := self._clock.now - start_time > limit_ms / 1000:
             message = f"the write could not start within max_queue_delay_ms={limit_ms}"
             refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, self._roster.name)

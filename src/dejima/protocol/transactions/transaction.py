@@ -69,6 +69,8 @@ class Transaction:
     """Each one lengthens the next vote deadline, so that a slow cascade can finish."""
     unavailable_count: int = 0
     """How often it was repeated so that a claim could avoid an unavailable member."""
+    deferral_end_time: float = 0.0
+    """When `RefusalDeferrer` last queued it. `max_queue_delay_ms` counts from then."""
     hints: tuple[Hint, ...] = ()
     has_yielded: bool = False
     """A write yields once, because its own trial may be what keeps the suspect from answering."""

@@ -14,7 +14,7 @@ from dejima.protocol.consensus.vouching import HEARTBEAT_SECONDS
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.epochs import Epochs
-from dejima.protocol.membership.suspension.state import create_epoch, is_suspension
+from dejima.protocol.membership.suspension.state import OUTAGE_MEMORY_SECONDS, create_epoch, is_suspension
 from dejima.protocol.membership.suspension.switch import MEMBER_REACHABLE, SuspensionSwitches
 from dejima.protocol.membership.switch import SwitchAttempts
 from dejima.protocol.messages import SuspensionRequest
@@ -33,8 +33,8 @@ _POLLS_PER_TIMEOUT = 8
 _MIN_OUTAGE_SECONDS = 1.2
 """A shorter delay of a report is no outage."""
 _RESUME_DELAY_SECONDS = 5.0
-_MEMORY_SECONDS = 300.0
-"""An outage of `timeout_seconds` is forgotten in this time. It also limits the delay of a resumption."""
+_OUTAGE_WEIGHT = 2
+"""An outage shortens the timeout by this multiple of its duration, so several cost less than one timeout."""
 _MAX_RETRY_SECONDS = 30.0
 
 
@@ -120,7 +120,7 @@ class Controller(BatchPolicy):
             if member.unavailable_seconds < _MIN_OUTAGE_SECONDS + self._get_poll_seconds(name):
                 member.available_seconds += HEARTBEAT_SECONDS
                 if not is_suspended:
-                    decay_seconds = HEARTBEAT_SECONDS * timeout_seconds / _MEMORY_SECONDS
+                    decay_seconds = HEARTBEAT_SECONDS * timeout_seconds / OUTAGE_MEMORY_SECONDS
                     member.outage_seconds = max(0.0, member.outage_seconds - decay_seconds)
                     member.suspension_count *= member.outage_seconds > 0
             else:
@@ -157,7 +157,7 @@ class Controller(BatchPolicy):
         member = self._members[name]
         delay_seconds = min(_RESUME_DELAY_SECONDS, self._get_timeout())
         delay_seconds = min(
-            delay_seconds * 2 ** min(max(member.suspension_count - 1, 0), 16), _MEMORY_SECONDS
+            delay_seconds * 2 ** min(max(member.suspension_count - 1, 0), 16), OUTAGE_MEMORY_SECONDS
         )
         is_planned = member.report is not None and member.report.is_planned
         return self._epochs.state.is_suspended(name) and (
@@ -177,7 +177,7 @@ class Controller(BatchPolicy):
         if report.condition is not MemberCondition.UNAVAILABLE:
             if member.unavailable_seconds >= _MIN_OUTAGE_SECONDS + poll_seconds:
                 member.outage_seconds = min(
-                    member.outage_seconds + member.unavailable_seconds, self._get_timeout()
+                    member.outage_seconds + _OUTAGE_WEIGHT * member.unavailable_seconds, self._get_timeout()
                 )
             member.unavailable_seconds = 0.0
         if report.condition in (MemberCondition.IN_MAINTENANCE, MemberCondition.CAUGHT_UP):
@@ -211,9 +211,8 @@ class Controller(BatchPolicy):
     def _needs_suspension(self, name: str) -> bool:
         member = self._members[name]
         timeout_seconds = self._get_timeout()
-        timeout_seconds = max(
-            timeout_seconds - member.outage_seconds, min(timeout_seconds, _MIN_OUTAGE_SECONDS)
-        )
+        remaining_seconds = 0.0 if member.suspension_count else timeout_seconds - member.outage_seconds
+        timeout_seconds = max(remaining_seconds, min(timeout_seconds, _MIN_OUTAGE_SECONDS))
         return not self._epochs.state.is_suspended(name) and (
             member.get_condition() is MemberCondition.IN_MAINTENANCE
             or member.unavailable_seconds > timeout_seconds

@@ -20,6 +20,8 @@ from dejima.protocol.records import (
 
 MAX_MISSED_KEY_COUNT = 100_000
 """Per member and group. With more, the catch-up compares the whole tables."""
+OUTAGE_MEMORY_SECONDS = 300.0
+"""An outage of `timeout_seconds` is forgotten in this time. It also limits the delay of a resumption."""
 
 MissedKeysByGroup = dict[str, list[TableKey] | None]
 """None stands for more than `MAX_MISSED_KEY_COUNT` keys."""
