@@ -16,3 +16,21 @@ no behavior. The protocol has `sequencer`, `attempts`, `transactions`, `contenti
 | The back-end interface into `backends/` | The engine would import the package that imports it. Its user owns it: `engine/backend.py`. |
 
 No stored value names a module: logs and messages use msgspec tags, and pickle only travels between the processes of one peer.
+
+## Review
+
+A model that had not seen the source guessed where five changes belong, from the file names and the table of packages alone.
+
+| Change | Guess | The code | Result |
+|---|---|---|---|
+| A column type `interval` | `sql/domains.py`, `model/values.py`, and each back end's `domains.py` and `values.py` | `ColumnType` in `config/model.py`, then `model/values.py`. 21 files name an existing type, `uuid`. | Partly. "Domain" suggests a type, but those files encode lock keys. |
+| Refusing a PostgreSQL catalog feature | `backends/postgresql/catalog/checks.py` | `schema.py` and `queries.py` of that package | Right package, wrong file: it analyzes CHECK constraints. |
+| Another retry condition | `protocol/transactions/retries.py` | The same | Hit |
+| A field in the feed's events | `engine/commits/feed.py`, `frontends/http/openapi.py`, `client/results.py` | Also `engine/interface.py` and `frontends/http/changes.py` | Partly. The listing that it read had lost the name `changes.py`. |
+| A limit on a catch-up chunk | `protocol/membership/suspension/catch_up_source.py` | Its base class in `membership/copy_source.py`, and `key_queue.py` | Right package. An override in the guessed file would work. |
+
+So it found a right package five times, and all the files once. `checks.py` is now `check_constraints.py`, and the architecture page
+lists the five changes. The review was not repeated after that.
+
+The test of cycles exempted all annotation imports of two packages, and now exempts eight named ones. Each is an object that calls its owner.
+A protocol class for each would repeat most of the owner's attributes.

@@ -70,8 +70,17 @@ SINGLE_DATABASE_MODULES = {
 NEUTRAL_PACKAGES = ("engine", "model", "protocol", "rules", "sql")
 DATABASE_NAME_PATTERN = re.compile(r"(sqlite|postgres(ql)?|mysql|mariadb)(:/*)?")
 DATABASE_FLAG_PATTERN = re.compile(r"(?i)sqlite|postgres|mysql|mariadb")
-ANNOTATION_CYCLE_PACKAGES = ("server.workers", "verification.simulation.standbys")
-"""Their objects refer to their owners, whose modules they import under `TYPE_CHECKING`."""
+OWNER_IMPORTS = {
+    ("server.workers.attempt_router", "server.workers.peer_side"),
+    ("server.workers.port_requests", "server.workers.peer_side"),
+    ("server.workers.ports", "server.workers.worker_side"),
+    ("server.workers.session_service", "server.workers.ports"),
+    ("server.workers.session_service", "server.workers.worker_side"),
+    ("server.workers.transport", "server.workers.worker_side"),
+    ("verification.simulation.standbys.connections", "verification.simulation.standbys.replica"),
+    ("verification.simulation.standbys.replica", "verification.simulation.standbys.replica_set"),
+}
+"""(module, owner) pairs. An object refers to its owner, whose module it imports under `TYPE_CHECKING`."""
 
 
 class Import(NamedTuple):
@@ -175,7 +184,7 @@ def list_cycles(modules):
     graph = {}
     for module, name, is_annotation in list_own_imports(modules):
         target = name if name in modules else name.rpartition(".")[0]
-        is_exempt = is_annotation and is_within(module, ANNOTATION_CYCLE_PACKAGES)
+        is_exempt = is_annotation and (module, target) in OWNER_IMPORTS
         if target != module and not is_exempt:
             graph.setdefault(module, set()).add(target)
     try:

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
 from typing import Any
 
-from dejima.backends.postgresql.catalog.checks import reads_changing_input
+from dejima.backends.postgresql.catalog.check_constraints import reads_changing_input
 from dejima.backends.postgresql.catalog.plpgsql import extract_statements
 from dejima.backends.postgresql.dialect import POSTGRESQL_DIALECT
 from dejima.backends.postgresql.syntax import POSTGRESQL_SYNTAX

@@ -10,7 +10,7 @@ from msgspec import structs
 from psycopg.rows import kwargs_row
 
 from dejima.backends.postgresql.catalog import queries
-from dejima.backends.postgresql.catalog.checks import can_become_false
+from dejima.backends.postgresql.catalog.check_constraints import can_become_false
 from dejima.backends.postgresql.catalog.definition_variants import list_variants
 from dejima.backends.postgresql.catalog.definitions import VIEW_PREFIX, list_instructions, read_definitions
 from dejima.backends.postgresql.catalog.former_defaults import read_former_defaults
