@@ -46,10 +46,27 @@ At 13%, three variants alternated in one cluster, for 10 s each. All verified.
 In the run with 2,179 failures, the app got a fifth less CPU time than in the others. The last variant was not kept. A turn's trial delays the apply of its predecessor, and so of all later commits, for
 10 to 24% of the time. Avoiding that helps the writes through the app, but lengthens each turn, and did not save the app's own writes.
 
+## Repeated stalls
+
+A member that stopped for 0.3 s of each 1.2 s caused no failure, but the *median* of its writes was 190 to 370 ms, although most meet no stall. Three pongs over 180 ms within 5 s
+counted as retransmissions, so its link seemed lossy, and each of its writes got a [lead](leads.md). A process now notices that it has missed a timer, and says so in its next pongs.
+Such a pong, or one that waited for the receiver's own stall, is no retransmission.
+
+`benchmarks.slow_member --rate 500 --period-ms 1200 --share 0.75 --duration 20` on 16 quiet cores, three alternating runs each. Medians of p50/p99 in ms:
+
+| Member | | Hot | Standard, without it | Through it | From it |
+|---|---|---|---|---|---|
+| An app | Before | 196/512 | 32/206 | 184/476 | 368/697 |
+| | After | 44/441 | 27/67 | 37/417 | 42/417 |
+| A dispatcher | Before | 244/583 | 36/163 | 216/623 | |
+| | After | 86/517 | 35/181 | 54/525 | |
+
+The one cell without a gain ranged from 159 to 172 before, and from 142 to 285 after. An idle process has no timer to miss, so its stalls still count.
+
 ## What stands in the way
 
 The first guess was that a slow member should serve incoming attempts before its own new writes. But those already take a third of the time of its own, and the writes that avoid it hardly wait.
-Only its own fail, and only once its main thread *and* the worker with its SQL port are over 90% busy. A session then takes over a second, the client's pool is sized for 0.2 s,
+Only its own fail, and only once its main thread *and* the worker with its SQL port are at least 85% busy. A session then takes over a second, the client's pool is sized for 0.2 s,
 and operations time out in that pool. A lower priority would fail more of them. The profile of the main thread was flat: no part had over 15%.
 
 At full size an app needs 2.4 of its 4 cores, so a loss of 37% leaves no slack. Only less CPU time per write, or a larger machine, avoids those failures.

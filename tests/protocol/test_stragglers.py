@@ -91,6 +91,41 @@ def test_short_stall_starts_no_lead():
     assert scenario.get_counter("leads") == 0
 
 
+def repeat_fault(scenario, start_fault, end_fault):
+    """Impose a fault for 0.3 s of each second, and return the latencies of the writes at b between them."""
+    latencies = []
+    for _ in range(6):
+        scenario.submit_transaction("b", UpdateItem(SLOW_ITEM + 1))
+        scenario.run_for(0.004)
+        start_fault()
+        scenario.run_for(0.3)
+        end_fault()
+        end_time = scenario.cluster.scheduler.now + 0.7
+        scenario.run_for(0.1)
+        while scenario.cluster.scheduler.now < end_time:
+            latencies.append(measure_write(scenario, "b", UpdateItem(SLOW_ITEM)))
+    return latencies
+
+
+def test_repeated_stalls_delay_no_write_between_them():
+    scenario = create_scenario()
+    latencies = repeat_fault(scenario, scenario.nodes["c"].pause, scenario.nodes["c"].resume)
+
+    assert max(latencies) < 0.05
+    assert scenario.get_counter("leads") == 0
+
+
+def test_repeated_retransmissions_make_a_link_slow():
+    scenario, held = create_scenario(), []
+    repeat_fault(
+        scenario,
+        lambda: held.append(scenario.hold_messages(sender="c")),
+        lambda: scenario.release_messages(held.pop()),
+    )
+
+    assert scenario.get_counter("leads") > 0
+
+
 def test_hazard_62_successor_commits_after_its_decided_but_unreleased_predecessor():
     scenario = create_scenario_with_leads()
     decide_before_timestamp(scenario)

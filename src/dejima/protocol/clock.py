@@ -7,6 +7,7 @@ from collections.abc import Callable
 TICK_SECONDS = 0.02
 """Failure timeouts count ticks. A stalled process misses ticks, so it does not blame others for its stall."""
 
+STALL_SECONDS = 0.1
 _ROWS_PER_EXTRA_TICK = 50
 _MAX_SLACK_TICKS = 50
 _MAX_DEFERRED_TICKS = 5
@@ -37,6 +38,8 @@ class Clock:
         """Until then, delays count as the backlog of a failover, and not as overload or a slow node."""
         self.standby_wait_time = 0.0
         """When this peer last waited for a silent primary, whose standby may be about to take over."""
+        self.stall_end_time = -math.inf
+        """When this process last ran again after it had missed a timer by `STALL_SECONDS`."""
         self.typical_seconds = 0.002
         """A moving average of the time from this peer's vote to the decision."""
         self.slack_ticks = 0
@@ -76,10 +79,12 @@ class Clock:
         return alarm
 
     def set_time(self, wall_time: float) -> None:
-        if wall_time < self.wall_time:
-            self._clock_offset += self.wall_time - wall_time
-        self.wall_time = wall_time
+        elapsed_seconds, self.wall_time = wall_time - self.wall_time, wall_time
+        if elapsed_seconds < 0:
+            self._clock_offset -= elapsed_seconds
         self.now = wall_time + self._clock_offset
+        if elapsed_seconds > STALL_SECONDS and self.now > self.due_time + STALL_SECONDS:
+            self.stall_end_time = self.now
 
     def run_timers(self) -> bool:
         """Call the handlers of the due alarms, and those of a due tick. Return whether any was due."""

@@ -1,4 +1,4 @@
-"""Finds the nodes whose link, disk or database is slow. A single stall does not count."""
+"""Finds the nodes whose link, disk or database is slow. A stall does not count."""
 
 import math
 from collections import deque
@@ -6,7 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from statistics import median
 
-from dejima.protocol.clock import Clock
+from dejima.protocol.clock import STALL_SECONDS, Clock
 from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Ping, Pong
 from dejima.protocol.outbox import Outbox
@@ -119,7 +119,9 @@ class LinkMonitor:
         is_persistent = self._last_vote_time - self._first_slow_vote_time >= _MIN_DURATION_SECONDS
         is_recent = self._clock.now < self._last_vote_time + _VOTE_MEMORY_SECONDS
         vote_seconds = min(self._slow_votes, default=0.0) if is_persistent and is_recent else 0.0
-        self._outbox.send(sender, Pong(ping.send_time, round(vote_seconds, 2), self.has_database_problem()))
+        has_stalled = self._clock.now < self._clock.stall_end_time + STALL_SECONDS
+        pong = Pong(ping.send_time, round(vote_seconds, 2), self.has_database_problem(), has_stalled)
+        self._outbox.send(sender, pong)
 
     def record_delta_age(self, node: str, seconds: float) -> None:
         """A delta took `seconds` by the clock of `node`. That is a round trip sooner than a pong can tell."""
@@ -157,7 +159,9 @@ class LinkMonitor:
             link = self._watched[node] = _Link()
         link.vote_seconds = pong.vote_seconds
         if not self._add_sample(link, seconds):
-            if seconds >= _RETRANSMISSION_SECONDS and now - link.loss_times[-1] >= _MIN_DURATION_SECONDS:
+            has_stalled = pong.has_stalled or self._clock.stall_end_time > pong.send_time
+            is_retransmission = seconds >= _RETRANSMISSION_SECONDS and not has_stalled
+            if is_retransmission and now - link.loss_times[-1] >= _MIN_DURATION_SECONDS:
                 link.loss_times.append(now)
             is_lossy = now - link.loss_times[0] < _LOSS_WINDOW_SECONDS
             link.round_trip_seconds = 0.75 * _RETRANSMISSION_SECONDS if is_lossy else 0.0

@@ -302,6 +302,8 @@ class Pong(_Message, tag=14):
     vote_seconds: float = 0.0
     """If the sender's disk or database is persistently slow, how long its fastest recent vote took."""
     has_database_problem: bool = False
+    has_stalled: bool = False
+    """The sender's process has just resumed, so the ping may have waited for it and not for the link."""
 
 
 class AdmissionLimit(_Message, tag=29):
