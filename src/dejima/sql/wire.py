@@ -20,6 +20,7 @@ def build_message(type_byte: bytes, payload: bytes = b"") -> bytes:
 
 
 SYNC, FLUSH = build_message(b"S"), build_message(b"H")
+READY_MESSAGES = {status: build_message(b"Z", bytes([status])) for status in (IDLE, IN_TRANSACTION, FAILED)}
 _TEXT_FORMATS = COUNT.pack(0)
 _CALL_NAME = b"dejima_internal\0"
 _CLOSE_STATEMENT = build_message(b"C", b"S" + _CALL_NAME)
@@ -39,6 +40,8 @@ _SHORT_BODY_PATTERN = rb"\0\0\0(?:%b)" % b"|".join(
 )
 RESULT_PATTERN = re.compile(b"(?:[2DTn]%b)*+(C%b)?" % (_SHORT_BODY_PATTERN, _SHORT_BODY_PATTERN), re.DOTALL)
 """Matches the messages of a statement's result while each is under 256 bytes. Group 1 is CommandComplete."""
+RESPONSE_PATTERN = re.compile(RESULT_PATTERN.pattern + rb"(?=Z\0\0\0\x05.\Z)", re.DOTALL)
+"""Like `RESULT_PATTERN`, if only ReadyForQuery follows."""
 _PLAIN_CALL_END = b"".join(
     [b"\0", COUNT.pack(0), build_message(b"B", 2 * _CALL_NAME + 3 * COUNT.pack(0)), _END_CALL]
 )

@@ -36,6 +36,8 @@ class SqlConnection(ClientConnection):
         self.max_message_bytes = MAX_STARTUP_MESSAGE_BYTES
         self.idle_timeout_seconds: float = limits.IDLE_TIMEOUT_SECONDS
         self.on_writable: Callable[[], None] = lambda: None
+        self.intercept_data: Callable[[bytes], bool] | None = None
+        """Gets new data first, and returns whether it has consumed them."""
         self._is_authenticated = self._is_in_transaction = False
         self._is_reading_paused = False
         self._awaits_data = False
@@ -132,6 +134,8 @@ class SqlConnection(ClientConnection):
         self.task.cancel()
 
     def data_received(self, data: bytes) -> None:
+        if self.intercept_data is not None and self.intercept_data(data):
+            return
         self.buffer += data
         if self._awaits_data:
             self._awaits_data = False
@@ -139,6 +143,12 @@ class SqlConnection(ClientConnection):
         elif len(self.buffer) > READ_AHEAD_BYTES:
             self._is_reading_paused = True
             self.transport.pause_reading()
+
+    def end_wait(self) -> None:
+        """Make a running `wait_for_data` return without new data."""
+        if self._awaits_data:
+            self._awaits_data = False
+            self.task.resume()
 
     def pause_writing(self) -> None:
         self.is_writable.clear()

@@ -14,6 +14,9 @@ from dejima.sql import wire
 
 T = TypeVar("T")
 
+MAX_DEFERRAL_SECONDS = 0.01
+"""BEGIN and some lock requests travel with the next statement. now() must be about the time of BEGIN."""
+
 
 class RelayedError(SqlError):
     """An error of the server, which the client receives unchanged."""
@@ -112,13 +115,17 @@ class Channel:
             raise RelayedError(self.backend.error)
         return self.backend.rows
 
-    async def relay_messages(
+    def relay_messages(
         self, messages: bytes, calls: Sequence[bytes] = (), *, needs_sync: bool = False
-    ) -> None:
-        """Send a request and wait for its end. Only a long response reaches the client at once."""
-        backend = self.backend
-        backend.send_request(messages, calls, needs_sync=needs_sync)
+    ) -> Awaitable[None]:
+        """Send a request. The caller must await the result, which is that of `finish_relay`."""
+        self.backend.send_request(messages, calls, needs_sync=needs_sync)
         self.is_relaying = True
+        return self.finish_relay(needs_sync=needs_sync)
+
+    async def finish_relay(self, *, needs_sync: bool = False) -> None:
+        """Wait for the end of the client's request. Only a long response reaches the client at once."""
+        backend = self.backend
         while backend.is_running:
             if backend.is_copying:
                 self.request.is_complete &= (

@@ -114,19 +114,22 @@ async def read_request(connection: SqlConnection, *, is_skipping: bool) -> Reque
 
 
 def take_usual_request(buffer: bytearray) -> Request | None:
-    """Empty `buffer` if it has exactly one Query, or one execution of a prepared statement."""
-    if len(buffer) > MAX_INLINE_SQL_BYTES or not (match := _USUAL_START_PATTERN.match(data := bytes(buffer))):
+    """Empty `buffer` if `match_usual_command` accepts it."""
+    if len(buffer) > MAX_INLINE_SQL_BYTES or (command := match_usual_command(bytes(buffer))) is None:
+        return None
+    buffer.clear()
+    return Request([command], True)
+
+
+def match_usual_command(data: bytes) -> Command | None:
+    """Return the command if `data` is exactly one short Query, or one execution of a prepared statement."""
+    if len(data) > MAX_INLINE_SQL_BYTES or not (match := _USUAL_START_PATTERN.match(data)):
         return None
     sql_length, sql, bind_length, name = match.groups()
     end = 1 + int.from_bytes(bind_length or sql_length)
     if bind_length and (ending := _USUAL_ENDINGS.get(data[end:])) and (start := match.end()) <= end:
-        command = Command(data[: end + ending[0]], ending[1], None, b"", name, b"", data[start:end])
-    elif sql_length and end == len(data):
-        command = Command(execution=data, sql=sql, is_simple=True)
-    else:
-        return None
-    buffer.clear()
-    return Request([command], True)
+        return Command(data[: end + ending[0]], ending[1], None, b"", name, b"", data[start:end])
+    return Command(execution=data, sql=sql, is_simple=True) if sql_length and end == len(data) else None
 
 
 def _add_message(commands: list[Command], message: bytes) -> None:
@@ -174,11 +177,14 @@ def predict_bind_response(command: Command) -> bytes | None:
     return {bind: _BIND_COMPLETE, bind + _DESCRIBE_PORTAL: _BIND_COMPLETE + _NO_DATA}.get(command.messages)
 
 
+def has_separator(script: bytes) -> bool:
+    """Return False if `script` certainly has at most one statement."""
+    return b";" in script.rstrip(b"; \t\r\n")
+
+
 def split_query(command: Command, codec: str) -> list[Command]:
     """Return one command for each statement of a Query."""
     assert command.sql is not None
-    if b";" not in command.sql.rstrip(b"; \t\r\n"):
-        return [command]
     script = command.sql.decode(codec, "surrogateescape")
     commands: list[Command] = []
     start = end = depth = 0

@@ -119,7 +119,7 @@ class Dispatcher:
             prepared = self.statements.resolve_command(command, state.database)
         statement = prepared.statement
         self.may_write = statement.may_write
-        if statement.is_ordinary and self._needs_no_checks(command, statement):
+        if statement.is_ordinary and self.needs_no_checks(command, statement):
             if transaction is None:
                 if is_alone and statement.is_plain_query:
                     return await self.statements.send_command(command, prepared)
@@ -186,7 +186,7 @@ class Dispatcher:
             return
         self._pending_sequences.update(sequence_names)
         if statement.kind in _ENDING_KINDS and command.execution:
-            await self._end_explicitly(transaction, is_chained=statement.is_chained)
+            await self.end_explicitly(transaction, is_chained=statement.is_chained)
         elif transaction.locks.error is not None and not (
             transaction.lifecycle.is_abort_reported() or is_cleanup
         ):
@@ -200,7 +200,7 @@ class Dispatcher:
         ):
             await self._raise_isolation(transaction)
 
-    def _needs_no_checks(self, command: Command, statement: SessionStatement) -> bool:
+    def needs_no_checks(self, command: Command, statement: SessionStatement) -> bool:
         """Return whether `command` runs the whole ordinary `statement`, and nothing restricts it now."""
         return bool(
             command.execution
@@ -216,19 +216,26 @@ class Dispatcher:
         self, command: Command, statement: SessionStatement, *, is_alone: bool
     ) -> bool:
         """Outside a transaction, answer a BEGIN or a SET of the key that cannot fail, or return False."""
-        if key := statement.assigned_key:
-            if not (
-                is_alone and command.is_simple and key.isascii() and len(key) <= MAX_IDEMPOTENCY_KEY_BYTES
-            ):
-                return False
-            self._state.key.assign_value(key)
-            self._backend.output += _SET_COMPLETE
-            return True
+        if statement.assigned_key:
+            return is_alone and self.defer_key(command, statement.assigned_key)
         if not (statement.is_bare and command.execution and (is_alone or command.is_simple)):
             return False
+        if is_deferred := self.defer_begin(command):
+            self.begin_transaction().lifecycle.advance_block(Event.BEGIN)
+        return is_deferred
+
+    def defer_key(self, command: Command, key: str) -> bool:
+        """Answer the SET `command` and send `key` with the next request, or return False."""
+        if not (command.is_simple and key.isascii() and len(key) <= MAX_IDEMPOTENCY_KEY_BYTES):
+            return False
+        self._state.key.assign_value(key)
+        self._backend.output += _SET_COMPLETE
+        return True
+
+    def defer_begin(self, command: Command) -> bool:
+        """Answer the bare BEGIN `command` and send it with the next request, or return False."""
         if self._is_read_only_by_default() or (bind_response := predict_bind_response(command)) is None:
             return False
-        self.begin_transaction().lifecycle.advance_block(Event.BEGIN)
         self._backend.defer_begin()
         self._backend.output += bind_response + _BEGIN_COMPLETE
         return True
@@ -314,7 +321,7 @@ class Dispatcher:
             await transaction.replace_block()
             self._backend.output += wire.build_message(b"C", _CLEANUP_TAGS[prepared.statement.keyword])
 
-    async def _end_explicitly(self, transaction: Transaction, *, is_chained: bool) -> None:
+    async def end_explicitly(self, transaction: Transaction, *, is_chained: bool) -> None:
         """Follow COMMIT or ROLLBACK. A chained transaction begins anew, so that it cannot restore the key."""
         modes, is_committed = "", self._backend.completion == _COMMIT_COMPLETE
         if is_chained and self._backend.status != wire.IDLE:
@@ -330,6 +337,10 @@ class Dispatcher:
             chained.bindings = None
 
     def begin_transaction(self) -> Transaction:
+        self._backend.prepare_capture()
+        return self.create_transaction()
+
+    def create_transaction(self) -> Transaction:
         self.transaction = Transaction(self._service, self._channel, self._state, self.statements)
         self._partial_copy_pattern = self._service.get_partial_copy_pattern()
         self._may_notify = self._channel.is_cleaning_up = False

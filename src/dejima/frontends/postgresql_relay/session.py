@@ -3,6 +3,7 @@
 import asyncio
 import re
 import time
+from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Self
 
@@ -18,17 +19,24 @@ from dejima.frontends.context import RelayContext
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.connection import SqlConnection
 from dejima.frontends.pgwire.errors import FatalError, SqlError, convert_refusal
-from dejima.frontends.postgresql_relay.channel import BackendLostError, Channel, RelayedError
+from dejima.frontends.postgresql_relay.channel import (
+    MAX_DEFERRAL_SECONDS,
+    BackendLostError,
+    Channel,
+    RelayedError,
+)
 from dejima.frontends.postgresql_relay.commands import (
     MAX_INLINE_SQL_BYTES,
     Command,
     Request,
+    has_separator,
     read_request,
     split_query,
     take_usual_request,
     transcode_statement,
 )
 from dejima.frontends.postgresql_relay.dispatch import Dispatcher, wait_for_database
+from dejima.frontends.postgresql_relay.forwarding import Forwarder
 from dejima.frontends.postgresql_relay.idempotency import RepeatedKeyError, get_responses, is_transcript
 from dejima.frontends.postgresql_relay.state import SessionState, is_neutral_setting
 from dejima.frontends.postgresql_relay.transaction import Transaction
@@ -37,12 +45,9 @@ from dejima.model.transactions import Refusal, Status
 from dejima.sql import wire
 from dejima.sql.scram import Credentials
 
-MAX_DEFERRAL_SECONDS = 0.01
-"""BEGIN and some lock requests travel with the next statement. now() must be about the time of BEGIN."""
 RETRY_TIMEOUT_SECONDS = 30.0
 """For this long, the peer repeats a transaction that loses conflicts before the client has seen a result."""
 
-_READY = {status: wire.build_message(b"Z", bytes([status])) for status in b"ITE"}
 _SHOW_ROLE = wire.build_call(b"SHOW role")
 _ENDING_PATTERN = re.compile(
     rb"(?:^|[;/\r\n])[ \t\f\v]*+(?:abort|commit|end|release|rollback)\b", re.IGNORECASE
@@ -79,6 +84,7 @@ class RelaySession:
         self._channel.confirm_epoch = context.queries.confirm_epoch
         self._state = SessionState(context.service, self._channel, database)
         self._dispatcher = Dispatcher(context, self._channel, self._state)
+        self._forwarder = Forwarder(context.service, self._channel, self._state, self._dispatcher)
         self._last_stored_key_text = ""
         """Of the last error that began with `STORED_KEY_MESSAGE`."""
 
@@ -152,28 +158,35 @@ class RelaySession:
         channel, backend, dispatcher, is_skipping = self._channel, self._backend, self._dispatcher, False
         channel.is_idle, client, loop = True, self._client, self._client.listener.loop
         timer: asyncio.TimerHandle | None = None
+        may_forward = False
         try:
             while True:
-                if not client.buffer:
+                request, run_command = None, dispatcher.run_command
+                if client.buffer:
+                    pass
+                elif dispatcher.transaction is not None or not may_forward:
                     await client.wait_for_data()
-                request = None if is_skipping else take_usual_request(client.buffer)
-                if (
-                    request is None
-                    and (request := await read_request(client, is_skipping=is_skipping)) is None
-                ):
+                elif request := await self._forwarder.forward_requests():
+                    run_command = self._forwarder.finish_command
+                if not (request or is_skipping):
+                    request = take_usual_request(client.buffer)
+                if not (request or (request := await read_request(client, is_skipping=is_skipping))):
                     return
                 channel.is_idle, channel.request = False, request
                 if timer is not None:
                     timer.cancel()
                     timer = None
-                if backend.is_running or backend.is_closed:
+                if (backend.is_running or backend.is_closed) and not channel.is_relaying:
                     await channel.wait_until_ready()
-                is_skipping = not await self._run_request(request) and not request.is_complete
+                is_skipping = not await self._run_request(request, run_command) and not request.is_complete
+                may_forward = request.is_complete and channel.confirm_epoch is None
                 if dispatcher.sequence_logger.pending_names and dispatcher.transaction is None:
                     await dispatcher.sequence_logger.log_sequences()
                 transaction, channel.is_idle = dispatcher.transaction, True
                 if request.is_complete:
-                    backend.output += _READY[wire.IDLE if transaction is None else backend.status]
+                    backend.output += wire.READY_MESSAGES[
+                        wire.IDLE if transaction is None else backend.status
+                    ]
                 if transaction is not None:
                     transaction.end_request()
                     if backend.has_deferred_begin or transaction.locks.deferred:
@@ -212,6 +225,7 @@ class RelaySession:
 
     def _abort_transaction(self, message: str) -> bool:
         """Give the open transaction SQLSTATE 40001. Return False if that cannot release its server locks."""
+        self._forwarder.stop()
         transaction = self._dispatcher.transaction
         if transaction is None:
             return False
@@ -221,6 +235,7 @@ class RelaySession:
 
     def _expire_rules(self) -> None:
         """Release whatever could block a migration or depends on the old schema."""
+        self._forwarder.stop()
         views = self._state.views
         views.expire_names()
         if self._dispatcher.transaction is not None:
@@ -228,13 +243,13 @@ class RelaySession:
         elif views.needs_calls() and self._channel.is_idle and not self._backend.is_running:
             self._backend.send_calls(views.list_calls(set()))
 
-    async def _run_request(self, request: Request) -> bool:
+    async def _run_request(self, request: Request, run_command: Callable[..., Awaitable[None]]) -> bool:
         """Run commands until one fails, and return whether none did."""
         commands, index, backend, dispatcher = request.commands, 0, self._backend, self._dispatcher
         if backend.role and (refusal := self._state.database.role_refusals.get(backend.role)):
             raise FatalError(errors.INVALID_AUTHORIZATION, refusal)
         point = script = None
-        if commands and commands[-1].is_simple and (script := commands[-1].sql) and b";" in script:
+        if commands and commands[-1].is_simple and (script := commands[-1].sql) and has_separator(script):
             split = partial(split_query, commands[-1], backend.codec)
             try:
                 commands[-1:] = (
@@ -259,9 +274,7 @@ class RelaySession:
                         )
                     if (command := commands[index]).script_codec:
                         transcode_statement(command, backend.codec)
-                    await dispatcher.run_command(
-                        command, is_alone=index >= last_index and request.is_complete
-                    )
+                    await run_command(command, is_alone=index >= last_index and request.is_complete)
                     index += 1
                 transaction = dispatcher.transaction
                 if transaction is not None and transaction.lifecycle.is_implicit() and request.is_complete:

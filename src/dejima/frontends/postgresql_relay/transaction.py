@@ -94,9 +94,6 @@ class Transaction:
         self._database = state.database
         self._statements = statements
         self._operations = OperationLog()
-        if self._backend.capture.count_rows():  # Of a relayed write, whose commit the guard has refused.
-            self._backend.capture.reset()
-        self._backend.capture.packs_operations = True
         self._deferred_reads: list[tuple[Execution, int]] = []
 
     def abort(self, error: SqlError) -> None:
@@ -325,11 +322,17 @@ class Transaction:
 
     async def relay_statement(self, execution: Execution) -> None:
         """Run a statement for which `can_relay` is true, without the peer's locks."""
+        self.begin_relay(execution)
+        self.end_relay(execution, await self._send_command(execution))
+
+    def begin_relay(self, execution: Execution) -> None:
         self.add_command(execution)
         if self.locks.snapshot_position is None:
             self.locks.get_position()
         self.effects.may_write |= execution.statement.may_write
-        self._record_response(execution, await self._send_command(execution))
+
+    def end_relay(self, execution: Execution, response: bytes | None) -> None:
+        self._record_response(execution, response)
         if not self.effects.exempt_table:
             self.effects.exempt_table = min(execution.statement.targets, default="")
 

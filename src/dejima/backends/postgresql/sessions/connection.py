@@ -26,6 +26,7 @@ _READY, _ERROR, _NOTICE, _COMPLETION, _PARSE_COMPLETE, _CLOSE_COMPLETE = b"ZENC1
 _DATA_ROW, _PARAMETER_STATUS, _COPY_IN, _AUTHENTICATION, _BACKEND_KEY = b"DSGRK"
 _CONTROL_TYPES = frozenset(b"ZENSAGRK")
 _STREAMED_TYPES = frozenset(b"Dd")
+_MAX_SHORT_RESPONSE_BYTES = 8192
 _ALL_HIDDEN = -1
 _COPY_FAIL = wire.build_message(b"f", b"canceled\0")
 _USE_PEER_ROLE, _USE_CLIENT_ROLE = map(wire.build_call, (b"SET LOCAL ROLE NONE", b"SET LOCAL role = DEFAULT"))
@@ -156,6 +157,12 @@ class SessionConnection(asyncio.Protocol):
         begin, self.has_deferred_begin = BEGIN if self.has_deferred_begin else b"", False
         self.send_request(b"".join([begin, *calls, SYNC]))
 
+    def prepare_capture(self) -> None:
+        """Call this before a transaction's first statement."""
+        if self.capture.count_rows():  # Of a relayed write, whose commit the guard has refused.
+            self.capture.reset()
+        self.capture.packs_operations = True
+
     def defer_begin(self) -> None:
         """Open a transaction block with the next request."""
         self.has_deferred_begin, self.status = True, wire.IN_TRANSACTION
@@ -275,6 +282,17 @@ class SessionConnection(asyncio.Protocol):
         self.is_copying = self._needs_sync = False
 
     def data_received(self, data: bytes) -> None:
+        is_plain = not (self._hidden_close_count or self._missing_byte_count or self._streamed_byte_count)
+        if (
+            is_plain
+            and len(data) <= _MAX_SHORT_RESPONSE_BYTES
+            and (match := wire.RESPONSE_PATTERN.match(data))
+        ):
+            self.output += match[0]
+            self.completion = match[1] or self.completion
+            self._end_request(data[-1])
+            self.on_event()
+            return
         if self._missing_byte_count:
             self._partial_message += data
             self._missing_byte_count -= len(data)
@@ -339,13 +357,7 @@ class SessionConnection(asyncio.Protocol):
 
     def _handle_control_message(self, message_type: int, message: bytes) -> None:
         if message_type == _READY:
-            self.status, self.is_running, self._hidden_close_count = message[5], False, 0
-            self._remaining_close_count = None
-            if self._request_byte_count > MAX_BUFFERED_REQUEST_BYTES:
-                self._endpoint.set_tcp_timeouts(self._transport, may_fill_window=False)
-            self._request_byte_count = 0
-            if self._cancel_timer is not None:
-                self._stop_cancel_timer()
+            self._end_request(message[5])
         elif message_type == _NOTICE:
             self._handle_notice(message)
         elif message_type == _ERROR:
@@ -372,6 +384,15 @@ class SessionConnection(asyncio.Protocol):
                 self.parameters[name] = value
                 if name == b"client_encoding":
                     self.codec = find_codec(value.decode())
+
+    def _end_request(self, status: int) -> None:
+        self.status, self.is_running, self._hidden_close_count = status, False, 0
+        self._remaining_close_count = None
+        if self._request_byte_count > MAX_BUFFERED_REQUEST_BYTES:
+            self._endpoint.set_tcp_timeouts(self._transport, may_fill_window=False)
+        self._request_byte_count = 0
+        if self._cancel_timer is not None:
+            self._stop_cancel_timer()
 
     def _handle_notice(self, message: bytes) -> None:
         """The capture triggers send their notices in UTF-8, whatever the client's encoding."""
