@@ -44,3 +44,19 @@ locks. A view is scanned only if it can read something that differs.
 With a million shared rows, the pause is now 1.7 s through the SQL port and 1.2 s through `migration.sql`. With 100,000 it was 1.9 and 0.95 s,
 so it no longer depends on the data. **The target of 1 s is missed.** Applying the script reopens the database three times, at 0.2 s each, and the
 check takes 0.45 s. For the SQL port, the checking process also starts while the session holds the peer lock.
+
+## Shares of one shape
+
+The suspicion above was right: the first query of the new connection waited while the old one dropped 1,000 temporary views. The pause also continued after the reopening, because the first write through each share parsed
+its putback and visited all views. Two shares have the same *shape* if they differ only in integers and strings. Times are from one process with 1,000 shares on PostgreSQL, in single runs on a busy machine.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Beyond the first 16, one temporary view per shape, and one search for its relations | Reopening | 0.62 s | 0.21 s |
+| One column copy per statement, and one visit of the views per table | The first write through each of 250 shares | 0.51 s | 0.11 s |
+| One compiled lookup per shape, with the changes of the first row | Opening a dispatcher of `production` with 85 shares | 1.0 s | 0.65 s |
+
+A first version deferred the views of small members too, and forgot that a rule may read one when it is checked.
+
+Compiling one view per shape and substituting its constants would remove most of the rest. I did not try it: a constant decides whether a partial index applies and what a derived insert stores, so each analysis would have to
+declare what it read.
