@@ -5,6 +5,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from dejima.config.model import ColumnType, Group, Share, SharedTable
+from dejima.engine.jobs import RunTrials
 from dejima.model.transactions import Status
 from dejima.protocol.membership import copy_source
 from dejima.protocol.membership.plan import Files
@@ -275,3 +276,28 @@ def test_writes_at_the_source_reach_a_large_copy(trigger_sql):
     query = "SELECT * FROM trip ORDER BY id"
     assert scenario.select_rows("b", query) == scenario.select_rows("a", query)
     assert scenario.select_rows("b", "SELECT n FROM tally") == [(12_000 if trigger_sql else 0,)]
+
+
+@pytest.mark.parametrize(
+    "trigger_sql",
+    [
+        "",
+        """CREATE TRIGGER require_parent BEFORE INSERT ON trip
+        WHEN new.id > 1 AND NOT EXISTS (SELECT 1 FROM trip WHERE id = new.id - 1)
+        BEGIN SELECT RAISE(ABORT, 'no parent'); END""",
+    ],
+    ids=["independent", "dependent"],
+)
+def test_copy_takes_the_results_of_two_trials_in_reverse_order(trigger_sql):
+    scenario = create_scenario(a=INSERT_TRIPS.format(14_000), b=trigger_sql)
+    share_trips(scenario, a={}, b={})
+    deliveries = scenario.hold_results("b", RunTrials, 2)
+    scenario.wait_until(lambda: len(deliveries) == 2)
+    writer = scenario.nodes["b"].node.reconfiguration._receivers.by_group["trips"].writer
+
+    for deliver in reversed(deliveries):
+        deliver()
+
+    scenario.wait_until(lambda: get_record(scenario, "b").stage is Stage.STARTED)
+    assert list_trip_ids(scenario, "b") == list_trip_ids(scenario, "a")
+    assert writer.refused_count == 0

@@ -30,8 +30,22 @@ from dejima.protocol.sequencer.locks import PEER_LOCK, LockOwner, LockTable
 
 _RETRY_TICKS, _MAX_RETRY_TICKS = 10, 80
 _KEEPALIVE_SEQUENCE = -1
+_MAX_TRIAL_COUNT, _MAX_OPEN_CHUNK_COUNT = 2, 3
 MAX_BUFFERED_ROW_COUNT, _MAX_BUFFERED_BYTES = 4000, 4 << 20
 """A join first tries to commit a copy of up to this size at once."""
+
+
+@dataclass(eq=False)
+class _ChunkTrial:
+    rows: list[tuple[str, Row, Row | None]]
+    keys: set[TableKey] | None
+    """None if no other chunk may overlap it."""
+    is_overlapping: bool
+    """It began during the apply of another chunk, or has run beside the trial of one."""
+    is_concurrent: bool = False
+    """The latter. So it may be refused for a row of that chunk, such as a missing parent."""
+    is_outdated: bool = False
+    """That chunk has changed rows with `keys`, or deleted any."""
 
 
 @dataclass(eq=False)
@@ -49,15 +63,16 @@ class RowWriter:
     _tracker: Tracker
 
     def __post_init__(self) -> None:
-        self._is_trying = False
+        self._trials: list[_ChunkTrial] = []
         self._unapplied: dict[LockOwner, set[TableKey] | None] = {}
         """For each queued commit, the keys that it changes in the view, or None if it deletes any."""
         self._may_overlap = True
-        """No trial has conflicted with the commit before it."""
+        """No trial has conflicted with another chunk."""
         self._row_count = CHUNK_ROW_COUNT
         self._is_blocked = False
         self.is_stopped = False
         self.rows: list[tuple[str, Row, Row | None]] = []
+        """Those that are in no trial."""
         self.written_count = 0
         self.refused_count = 0
         self.refused_keys: list[TableKey] = []
@@ -84,32 +99,53 @@ class RowWriter:
         """
         if self._is_blocked:
             self._is_blocked = False  # The next event may have released the locks.
-        elif self.rows and not self._is_trying and (not self._unapplied or self._can_overlap(has_peer_lock)):
-            self._is_trying = True
-            self._history.reader_count += 1
-            self._jobs.run_procedure(self._write_chunk(copy, is_join, has_peer_lock))
-        return not (self.rows or self._is_trying)
-
-    def _can_overlap(self, has_peer_lock: bool) -> bool:
-        """Return whether the next trial may run during the apply of the previous one.
-
-        Locks order the two as they do any writes, but the lookup of this member's own rows takes none.
-        """
-        written_keys, *others = self._unapplied.values()
-        if (
-            others
-            or written_keys is None
-            or has_peer_lock
-            or not self._may_overlap
-            or self.key_updates.old_keys
+        elif (
+            self.rows and len(self._trials) < _MAX_TRIAL_COUNT and (chunk := self._take_chunk(has_peer_lock))
         ):
-            return False
-        rows = self.rows[: self._row_count]
-        return len(rows) >= CHUNK_ROW_COUNT and all(row[2] and row[:2] not in written_keys for row in rows)
+            self._trials.append(chunk)
+            for each in self._trials if len(self._trials) > 1 else ():
+                each.is_overlapping = each.is_concurrent = True
+            self._history.reader_count += 1
+            self._jobs.run_procedure(self._write_chunk(chunk, copy, is_join, has_peer_lock))
+        return not (self.rows or self._trials)
 
-    def _write_chunk(self, copy: TrackedCopy, is_join: bool, has_peer_lock: bool) -> Procedure[None]:
-        owner, is_overlapping = LockOwner((2**63, self._roster.name, 0)), self.is_applying
-        view, rows, position = copy.view, self.rows[: self._row_count], self._history.position
+    def needs_rows(self) -> bool:
+        """Return whether the trial of further rows could run beside the current ones."""
+        has_few_rows = len(self.rows) < CHUNK_ROW_COUNT
+        return self._may_overlap and has_few_rows and all(each.keys for each in self._trials)
+
+    def _take_chunk(self, has_peer_lock: bool) -> _ChunkTrial | None:
+        """Remove the rows of the next trial, unless it has to wait for the previous chunks.
+
+        Locks order overlapping chunks as they do any writes, but the lookup of this member's own rows takes
+        none. So a row waits while another chunk has its key.
+        """
+        others = [*self._unapplied.values(), *(each.keys for each in self._trials)]
+        if len(others) >= _MAX_OPEN_CHUNK_COUNT or None in others:
+            return None
+        rows = self.rows[: self._row_count]
+        may_overlap = (
+            self._may_overlap
+            and not (has_peer_lock or self.key_updates.old_keys)
+            and len(rows) >= CHUNK_ROW_COUNT
+            and all(row[2] for row in rows)
+        )
+        if others and not may_overlap:
+            return None
+        latest_rows = {row[:2]: row for row in rows}
+        busy_keys = [key for keys in others for key in latest_rows.keys() & (keys or ())]
+        if len(busy_keys) > len(latest_rows) // 2:
+            return None
+        self.rows[: len(rows)] = [latest_rows.pop(key) for key in sorted(set(busy_keys), key=repr)]
+        return _ChunkTrial(
+            list(latest_rows.values()), set(latest_rows) if may_overlap else None, bool(others)
+        )
+
+    def _write_chunk(
+        self, chunk: _ChunkTrial, copy: TrackedCopy, is_join: bool, has_peer_lock: bool
+    ) -> Procedure[None]:
+        owner = LockOwner((2**63, self._roster.name, 0))
+        view, rows, position = copy.view, chunk.rows, self._history.position
         copy.absent_keys.difference_update(row[:2] for row in rows)
         copy.absent_keys.update(row[:2] for row in rows if row[2] is None)
         lock_holders = self._locks.list_peer_lock_holders() if has_peer_lock else []
@@ -129,8 +165,16 @@ class RowWriter:
         if not is_join and trial.steps[0].refusal and len(changes) == 1 and changes[0][2] is None:
             step, trial = (yield from find_move(self._tracker, copy, changes[0])) or (step, trial)
         view_changes = self._tracker.split_changes([step], trial, is_copy=True)
+        self._trials.remove(chunk)
+        self.rows[:0] = rows
+        refusal = describe_refusal(trial, is_join)
+        lost_row = not refusal and describe_lost_row(
+            trial, view, view_changes, partial(self._is_absent, view, changes)
+        )
         is_valid = not (
             own_rows is None
+            or chunk.is_outdated
+            or (chunk.is_concurrent and (refusal or lost_row))
             or found_changes is None
             or self.is_stopped
             or any(step.refusal and step.refusal.code == PARTITIONS_CHANGED for step in trial.steps)
@@ -138,15 +182,15 @@ class RowWriter:
         )
         if not (is_valid and self._acquire_locks(owner, trial.locks, lock_holders)):
             self._is_blocked = True
-            if is_overlapping:
+            if chunk.is_overlapping:
                 self._may_overlap = False
             elif self._row_count > CHUNK_ROW_COUNT:  # Other writes could invalidate every large trial.
                 self._row_count = max(self._row_count // 2, CHUNK_ROW_COUNT)
-        elif refusal := describe_refusal(trial, is_join):
+        elif refusal:
             self._handle_refusal(len(rows), describe_key_update(view, changes) + refusal)
-        elif refusal := describe_lost_row(trial, view, view_changes, partial(self._is_absent, view, changes)):
+        elif lost_row:
             if not self._postpone_deletions(rows):
-                self._handle_refusal(len(rows), refusal)
+                self._handle_refusal(len(rows), lost_row)
         else:
             del self.rows[: len(rows)]
             copy.absent_keys.difference_update({row[:2] for row in rows} - deferred_keys)
@@ -160,12 +204,13 @@ class RowWriter:
                 commit = Commit(COPY_ID, trial.operations, [])
                 written = view_changes.get(view, ())
                 has_deletion = not all(change[3] for change in written)
-                self._unapplied[owner] = None if has_deletion else {change[:2] for change in written}
+                keys = self._unapplied[owner] = None if has_deletion else {change[:2] for change in written}
+                for other in self._trials:
+                    other.is_outdated |= keys is None or not keys.isdisjoint(other.keys or ())
                 finish_chunk = partial(self._finish_chunk, owner)
                 self._apply_queue.enqueue_local(
                     QueuedCommit(commit, trial.locks, finish_chunk, None, view_changes)
                 )
-        self._is_trying = False
         if owner not in self._unapplied:
             self._finish_chunk(owner)
 
@@ -268,7 +313,7 @@ class CopyReceiver:
         self.were_digests_equal = False
         self.is_caught_up = False
         self._is_chunk_added = False
-        """The writer has the rows of `chunk`. It gets them once it has written those of the previous one."""
+        """The writer has the rows of `chunk`. It gets them once those of the previous one are in a trial."""
         self._retry_ticks = _RETRY_TICKS
         self._switch: AttemptId | None = None
         self._is_buffering, self._buffered_byte_count = request.is_proposed, 0
@@ -295,7 +340,11 @@ class CopyReceiver:
             queue.keys.update(dict.fromkeys(self.writer.refused_keys))
         if self._clock.tick - self._request_tick >= self._retry_ticks:
             self._repeat_request()
-        if not self._write_rows(switch) or chunk is None:
+        is_written = self._write_rows(switch)
+        if chunk is None:
+            return False
+        has_next_rows = not self._is_chunk_added and chunk.rows and chunk.state is CopyState.RUNNING
+        if not (is_written or (has_next_rows and self.writer.needs_rows())):
             return False
         if not self._is_chunk_added:
             self._is_chunk_added = True
@@ -324,7 +373,7 @@ class CopyReceiver:
         return False
 
     def _write_rows(self, switch: AttemptId | None) -> bool:
-        """Return whether the writer can take another chunk."""
+        """Return whether the writer has finished with its rows, or only collects them."""
         if len(self.writer.rows) > MAX_BUFFERED_ROW_COUNT or self._buffered_byte_count > _MAX_BUFFERED_BYTES:
             self._stop_buffering()
         return self._is_buffering or self.writer.write_rows(

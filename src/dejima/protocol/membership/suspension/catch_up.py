@@ -42,6 +42,7 @@ class RowBuffer(RowWriter):
     def __post_init__(self) -> None:
         super().__post_init__()
         self.changes: dict[TableKey, RowChange] = {}
+        self._is_trying = self._may_overlap = False
 
     def write_rows(self, copy: TrackedCopy, *, is_join: bool, has_peer_lock: bool) -> bool:
         if self.rows and not self._is_trying:
