@@ -28,6 +28,14 @@ def commit_operations(workload, operation_count):
     return operations
 
 
+def test_first_of_twenty_shards_can_book_vehicles():
+    """Every twentieth vehicle has two dispatchers, and the clients book only the others."""
+    parameters = GimletParameters(scale=0.01, profile=Profile.PRODUCTION, database=DatabaseKind.POSTGRESQL)
+    operations = sample_operations(create_workload(parameters, Shard(0, 20), seed=1), 20)
+
+    assert "book" in {operation.kind for operation in operations}
+
+
 def test_alliance_has_73_peers_in_overlapping_groups(tmp_path):
     generate_directory(GimletParameters(scale=0.01), tmp_path)
     alliance = load_alliance(tmp_path)

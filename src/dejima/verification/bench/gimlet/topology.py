@@ -16,6 +16,7 @@ FULL_VEHICLE_COUNT = 200_000
 RIDERS_PER_APP = 5_000
 ZONE_COUNT = 100
 INITIAL_FARE_CENTS = 300
+SHARING_PERIOD = 20
 
 APP_SCHEMAS = ("app_renamed", "app_coded")
 FLEET_SCHEMAS = ("fleet_coded", "fleet_join", "fleet_union")
@@ -42,7 +43,7 @@ class Fleet(Member):
 
     def get_dispatchers(self, vehicle_id: int) -> tuple[Member, ...]:
         """Return the dispatchers that share a vehicle: both for one vehicle in ten."""
-        return self.dispatchers if vehicle_id % 20 < 2 else (self.dispatchers[vehicle_id % 2],)
+        return self.dispatchers if vehicle_id % SHARING_PERIOD < 2 else (self.dispatchers[vehicle_id % 2],)
 
 
 @dataclass(eq=False)

@@ -11,6 +11,7 @@ from dejima.verification.bench.gimlet.requests import RequestTracker
 from dejima.verification.bench.gimlet.templates import CAPACITY_MESSAGE, get_statements
 from dejima.verification.bench.gimlet.topology import (
     RIDERS_PER_APP,
+    SHARING_PERIOD,
     ZONE_COUNT,
     Member,
     Region,
@@ -85,6 +86,12 @@ def _list_origins(region: Region) -> list[Member]:
     return [*region.apps, *region.fleets, *region.roaming_apps.values()]
 
 
+def _get_slice_index(vehicle_id: int, slice_count: int) -> int:
+    """Every slice needs vehicles that only one dispatcher has. See `Fleet.get_dispatchers`."""
+    offset = 0 if slice_count % SHARING_PERIOD else vehicle_id // slice_count
+    return (vehicle_id + offset) % slice_count
+
+
 class _RegionWorkload:
     def __init__(
         self,
@@ -102,7 +109,7 @@ class _RegionWorkload:
             (fleet, vehicle_id)
             for fleet in region.fleets
             for vehicle_id in fleet.vehicle_ids
-            if vehicle_id % slice_count in slice_indexes
+            if _get_slice_index(vehicle_id, slice_count) in slice_indexes
         ]
         if not self._vehicles:
             raise BenchmarkError(
