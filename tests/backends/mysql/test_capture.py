@@ -3,6 +3,7 @@
 import pytest
 
 from dejima.backends.mysql.errors import DIRECT_WRITE_ERROR, ServerError
+from dejima.backends.mysql.own_tables import compute_digest
 from dejima.engine.interface import Commit
 from dejima.model.transactions import Statement
 from dejima.tools import mysql
@@ -180,3 +181,16 @@ def test_values_up_to_the_packet_limit_commit_and_larger_ones_are_refused(open_m
     assert member.database.get_result("key") == b"r" * packet_bytes
     [commit] = member.reader.read_changes(0, 1)
     assert len(commit.transactions["transaction-1"][0][2]["body"]) == count
+
+
+def test_key_filter_omits_no_stored_result(open_member):
+    member = open_member("CREATE TABLE item (id INT PRIMARY KEY)")
+    keys = [f"key-{index}" for index in range(2500)]
+    member.apply_trial(member.run_statements("INSERT INTO item VALUES (1)"), [(key, b"old") for key in keys])
+    for index in range(4):
+        member.database.check_server()
+        results = [(keys[index], b"new"), (f"later-{index}", b"new")]
+        member.apply_trial(member.run_statements("UPDATE item SET id = id + 1"), results)
+        expected = [b"new"] * (index + 1) + [b"old"] * (len(keys) - index - 1) + [b"new", None]
+        assert member.database.get_results([*keys, f"later-{index}", "unknown"]) == expected
+    assert not member.database.store.key_filter.may_contain(compute_digest("unknown"))

@@ -1,7 +1,7 @@
 """Opens a member's MySQL or MariaDB database."""
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 from dejima.backends.mysql import installation, table_images
 from dejima.backends.mysql.backend import MysqlBackend
@@ -48,6 +48,8 @@ class MysqlDatabase(Adapter):
         if self.store.check_connection():
             self.store.problem = ""
             self.backend.monitor.start_check()
+            with suppress(StorageError):  # The next check repeats it.
+                self.store.key_filter.sweep_range()
 
     def get_problem(self) -> str:
         return self.store.problem or self.backend.monitor.problem

@@ -36,9 +36,13 @@ OWN_TABLES = {
 _PART_BYTES = 1 << 19
 
 
+def compute_digest(key: str) -> bytes:
+    return sha256(key.encode()).digest()
+
+
 def format_digest(key: str) -> str:
     """Return the literal of a `key_digest`."""
-    return f"x'{sha256(key.encode()).hexdigest()}'"
+    return f"x'{compute_digest(key).hex()}'"
 
 
 def list_part_rows(prefix_sql: str, value: bytes) -> list[str]:

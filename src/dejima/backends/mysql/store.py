@@ -16,6 +16,7 @@ from dejima.backends.mysql.own_tables import (
     COMMITS_TABLE,
     RECEIPTS_TABLE,
     RESULTS_TABLE,
+    compute_digest,
     format_digest,
     list_metadata_writes,
     list_part_rows,
@@ -35,6 +36,7 @@ from dejima.engine.absent_members import ABSENT_MEMBER_TABLE
 from dejima.engine.chunks.encoding import iterate_operations
 from dejima.engine.commits.expiry import ExpiryPlanner, ExpiryStep
 from dejima.engine.commits.feed import EXPIRED_ENTRY, encode_batch
+from dejima.engine.commits.key_filter import KeyFilter
 from dejima.engine.commits.metadata import RESULT_EXPIRY_TIME, TIMELINES
 from dejima.engine.interface import Commit, Operations
 from dejima.errors import DatabaseUnavailableError, LogGapError, StorageError
@@ -78,10 +80,16 @@ class MysqlStore:
         self._tables = tables
         self._expiry = ExpiryPlanner()
         self._expired_position = 0
+        self.key_filter = KeyFilter(self._list_digests)
         self.position, self._timelines = self._run_transaction(self._read_history)
 
     def _read_history(self) -> tuple[int, bytes]:
         return own_tables.read_position(self.connection), own_tables.read_metadata(self.connection, TIMELINES)
+
+    def _list_digests(self, start: bytes, limit: int) -> list[bytes]:
+        condition = f"key_digest >= {format_literal(start)} AND part = 0"
+        sql = f"SELECT key_digest FROM {RESULTS_TABLE} WHERE {condition} ORDER BY key_digest LIMIT {limit}"
+        return [digest for (digest,) in self._run_transaction(partial(self.connection.fetch_rows, sql))]
 
     def _run_transaction(self, call: Callable[[], _Result]) -> _Result:
         try:
@@ -167,16 +175,22 @@ class MysqlStore:
         time_sql = format_literal(float(now))
         feed_rows = list_part_rows(f"{position}, {time_sql}", encode_batch(commits)[0])
         yield from ((sql, None) for sql in _list_inserts(COMMITS_TABLE, feed_rows))
-        results = {format_digest(key): result for commit in commits for key, result in commit.results}
+        results = {compute_digest(key): result for commit in commits for key, result in commit.results}
+        replaced_digests = [format_literal(each) for each in results if self.key_filter.may_contain(each)]
+        for digest in results:
+            self.key_filter.add_digest(digest)
         receipts = {
             f"{format_digest(key)}, {format_literal(part.encode())}": value
             for commit in commits
             for key, part, value in commit.receipt_rows
         }
-        for table, values in ((RESULTS_TABLE, results), (RECEIPTS_TABLE, receipts)):
+        for table, old_keys, values in (
+            (RESULTS_TABLE, replaced_digests, {format_literal(key): value for key, value in results.items()}),
+            (RECEIPTS_TABLE, list(receipts), receipts),
+        ):
             rows = (row for key in values for row in list_part_rows(f"{key}, {time_sql}", values[key]))
             yield from (
-                (sql, None) for sql in chain(_list_deletions(table, values), _list_inserts(table, rows))
+                (sql, None) for sql in chain(_list_deletions(table, old_keys), _list_inserts(table, rows))
             )
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
@@ -240,11 +254,12 @@ class MysqlStore:
         return self.read_results([idempotency_key])[0]
 
     def read_results(self, idempotency_keys: Sequence[str]) -> list[bytes | None]:
-        digests, results = list(map(format_digest, idempotency_keys)), dict[str, bytes]()
-        for items, _ in join_bounded(digests, ", "):
+        digests, results = list(map(compute_digest, idempotency_keys)), dict[bytes, bytes]()
+        candidates = filter(self.key_filter.may_contain, digests)
+        for items, _ in join_bounded(map(format_literal, candidates), ", "):
             sql = f"SELECT key_digest, value FROM {RESULTS_TABLE} WHERE key_digest IN ({items})"
             rows = self._run_transaction(partial(self.connection.fetch_rows, f"{sql} ORDER BY 1, part"))
-            results |= {format_literal(digest): value for digest, value in own_tables.join_parts(rows)}
+            results.update(own_tables.join_parts(rows))
         return list(map(results.get, digests))
 
     def get_metadata(self, name: str) -> bytes:

@@ -13,7 +13,6 @@ from msgspec import json
 
 from dejima.backends.postgresql import takeover
 from dejima.backends.postgresql.apply.expiry import RowExpiry
-from dejima.backends.postgresql.apply.key_filter import KeyFilter
 from dejima.backends.postgresql.apply.prepared import DELETE_MARKER_SQL, PreparedTransactions
 from dejima.backends.postgresql.apply.replay import ROW_COUNT_MISMATCH, Replayer
 from dejima.backends.postgresql.apply.sequences import SequenceTracker
@@ -40,6 +39,7 @@ from dejima.config.model import Retention
 from dejima.engine import waiting
 from dejima.engine.chunks.encoding import iterate_operations
 from dejima.engine.commits.feed import add_feed_schema, encode_batch
+from dejima.engine.commits.key_filter import KeyFilter
 from dejima.engine.commits.metadata import FEED_SCHEMAS, MIGRATION_RECORDS, TIMELINES
 from dejima.engine.interface import Commit, Operations
 from dejima.engine.migrations.steps import NewMigration
