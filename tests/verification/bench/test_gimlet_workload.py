@@ -31,7 +31,8 @@ def commit_operations(workload, operation_count):
 def test_first_of_twenty_shards_can_book_vehicles():
     """Every twentieth vehicle has two dispatchers, and the clients book only the others."""
     parameters = GimletParameters(scale=0.01, profile=Profile.PRODUCTION, database=DatabaseKind.POSTGRESQL)
-    operations = sample_operations(create_workload(parameters, Shard(0, 20), seed=1), 20)
+    workload = create_workload(parameters, Shard(0, 20), seed=1)
+    operations = [workload.create_operation(index, now=0.0) for index in range(20)]
 
     assert "book" in {operation.kind for operation in operations}
 
