@@ -44,7 +44,7 @@ PrepareAdapter = Callable[["Adapter"], None]
 
 def _describe_rules(alliance: Alliance, config: PeerConfig) -> object:
     shares = {
-        (share.group, share.table): (share, repr(alliance.groups[share.group].tables[share.table]))
+        (share.group, share.table): (share, alliance.groups[share.group].tables[share.table])
         for share in config.shares
     }
     return shares, config.managed_tables, config.exempt_tables, config.function_tables

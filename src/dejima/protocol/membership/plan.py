@@ -98,7 +98,7 @@ def _retain_share(share: Share) -> Share:
 def has_same_views(record: GroupRecord, target: GroupRecord) -> bool:
     first, second = (
         {
-            share.table: (share.view, share.datalog_text, repr(entry.definition.tables[share.table]))
+            share.table: (share.view, share.datalog_text, entry.definition.tables[share.table])
             for share in entry.shares
         }
         for entry in (record, target)
