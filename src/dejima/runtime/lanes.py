@@ -110,13 +110,13 @@ class Lane(Waiter):
     def _poller(self) -> select.epoll:
         """A wait costs two system calls here, and six with `add_reader` and `remove_reader`."""
         poller = select.epoll()
-        self._loop.add_reader(poller.fileno(), self._handle_socket_events)
+        self._loop.add_reader(poller.fileno(), self._loop.call_soon, self._handle_socket_events)
         return poller
 
     def _handle_socket_events(self) -> None:
-        for descriptor, _ in self._poller.poll(0, 1):
+        for descriptor, _ in () if self._poller.closed else self._poller.poll(0, 1):
             if descriptor == self._descriptor:  # Otherwise its wait has timed out.
-                self._loop.call_soon(self._resume, self._wait_count, True)
+                self._resume(self._wait_count, True)
 
     def _run_calls(self, _: None) -> None:
         while True:

@@ -260,7 +260,8 @@ class PostgresqlDatabase(Adapter):
         self.store.is_recovering = False
         try:
             self.backend.check_writability()
-            is_partial, statements = False, list[Statement]()
+            is_partial = False
+            statements: list[Statement] = []
             for request in requests:
                 for step in request.steps:
                     is_partial |= step.is_partial
@@ -287,8 +288,9 @@ class PostgresqlDatabase(Adapter):
 
     def _skip_duplicate_keys(self, trials: Sequence[Trial], tried_details: set[str]) -> bool:
         """Return whether `trials` must run again, because a sequence may have generated a stored key."""
-        has_skipped, skip_key = False, self.store.sequences.skip_duplicate_key
+        has_skipped = False
         for step in _list_refused_steps(trials, UNIQUE_VIOLATION[:1]):
+            skip_key = self.store.sequences.skip_duplicate_key
             has_skipped |= skip_key(step.refusal.detail, tried_details, self.pool.use_connection)
         return has_skipped
 

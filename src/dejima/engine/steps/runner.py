@@ -1,7 +1,6 @@
 """The meaning of a trial's steps, for every kind of database."""
 
 from collections.abc import Container, Sequence
-from itertools import accumulate
 
 from msgspec import msgpack, structs
 
@@ -461,9 +460,12 @@ class StepRunner:
 def _is_large(operations: list[Operation], changes: ViewChanges, row_limit: int) -> bool:
     """A join can repeat one wide value in every change, so a view's changes are measured one at a time."""
     for view_changes in changes.values():
-        byte_counts = accumulate(map(len, map(msgpack.encode, view_changes)))
-        if len(view_changes) > row_limit or any(count > MAX_INLINE_BYTES for count in byte_counts):
+        if len(view_changes) > row_limit:
             return True
+        byte_count = 0
+        for change in view_changes:
+            if (byte_count := byte_count + len(msgpack.encode(change))) > MAX_INLINE_BYTES:
+                return True
     return len(msgpack.encode(operations)) > MAX_INLINE_BYTES
 
 

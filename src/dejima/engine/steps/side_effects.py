@@ -51,7 +51,7 @@ class SideEffectAnalysis:
             if (view, view_changes) in requests:
                 continue
             unexplained, equal_key_sources = self._compare_with_sources(view, sources)
-            keys = set[Row]()
+            keys: set[Row] = set()
             for source, rows in requests:
                 if source in equal_key_sources:
                     keys.update(map(_get_key, rows))

@@ -14,6 +14,14 @@ from dejima.protocol.membership.roster import Roster
 from dejima.protocol.messages import Header
 
 
+def may_be_partial(participation: ParticipantState, results: Results) -> bool:
+    """Return False if `remove_withheld` and `remove_deferred` would remove nothing from `results`."""
+    for result in results.values():
+        if type(result) is Accepted and (result.awaited_groups or result.completing_groups):
+            return True
+    return bool(participation.cascade.provisional_inputs)
+
+
 class PartialInputFilter:
     def __init__(self, roster: Roster) -> None:
         self._roster = roster

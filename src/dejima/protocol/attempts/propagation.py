@@ -14,7 +14,7 @@ from dejima.protocol.attempts.amendments import RoundGrants
 from dejima.protocol.attempts.cascade import Cascade, Output, Results, list_withdrawn
 from dejima.protocol.attempts.hints import HintCodec, list_partial_changes
 from dejima.protocol.attempts.input_search import find_alternatives
-from dejima.protocol.attempts.partial_inputs import PartialInputFilter
+from dejima.protocol.attempts.partial_inputs import PartialInputFilter, may_be_partial
 from dejima.protocol.attempts.participant_state import Execution, ParticipantState
 from dejima.protocol.attempts.steps import StepBuilder
 from dejima.protocol.attempts.transfer import DeltaTransfer
@@ -112,6 +112,8 @@ class Propagator:
         self, participation: ParticipantState, execution: Execution, results: Results
     ) -> None:
         """Send the new changes of `results`, except those that a later input may replace."""
+        if not (participation.awaited_hints or may_be_partial(participation, results)):
+            return self._send_deltas(participation, results)
         released = results
         if participation.may_withhold:
             released, execution.awaited_peers = self._partial_inputs.remove_withheld(participation, results)

@@ -1,6 +1,6 @@
 """Turns an execution into the commit that a peer logs, and into the outcomes of its clients' writes."""
 
-from collections.abc import Iterator
+from operator import itemgetter
 
 import msgspec
 
@@ -12,6 +12,8 @@ from dejima.protocol.identifiers import AttemptId, format_attempt_id
 from dejima.protocol.membership.suspension.state import MissedKeysByGroup
 from dejima.protocol.transactions.results import StoredResult
 from dejima.protocol.transactions.transaction import Transaction
+
+_get_after_image = itemgetter(3)
 
 
 class RevisionDraft(msgspec.Struct, array_like=True, gc=False):
@@ -34,10 +36,9 @@ def create_draft(
 ) -> tuple[RevisionDraft, dict[Transaction, Outcome]]:
     header, cascade = participation.header, participation.cascade
     commit, outcomes = build_commit(participation, execution, participation.attempt_id)
-    key_changes = list(_iterate_key_changes(participation, execution))
     draft = RevisionDraft(
         commit,
-        key_changes,
+        _list_key_changes(participation, execution),
         tuple(cascade.checksums),
         header.timestamp,
         header.timestamp + header.lead_microseconds,
@@ -61,14 +62,17 @@ def _collect_key_digests(participation: ParticipantState, execution: Execution) 
     return digests
 
 
-def _iterate_key_changes(participation: ParticipantState, execution: Execution) -> Iterator[KeyChanges]:
-    """Yield those of the steps that `execution` commits."""
+def _list_key_changes(participation: ParticipantState, execution: Execution) -> list[KeyChanges]:
+    """Return those of the steps that `execution` commits. Only a change without an after image has any."""
     batch = participation.header.batch
+    key_changes: list[KeyChanges] = []
     for index, result in execution.results.items():
         if isinstance(result, Accepted) and not (batch and index in batch.probes):
-            yield from result.key_changes or ()
+            key_changes += result.key_changes or ()
             for group, changes in result.get_net_changes().items() if result.key_changes is None else ():
-                yield from list_key_changes(group, changes)
+                if None in map(_get_after_image, changes):
+                    key_changes += list_key_changes(group, changes)
+    return key_changes
 
 
 def build_commit(

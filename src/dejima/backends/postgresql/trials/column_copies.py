@@ -189,12 +189,14 @@ class CopyRunner(ColumnCopyRunner):
 
     def run_trial(self, steps: Sequence[Step], plans: Plans, base: Sequence[Any]) -> Trial | None:
         """Return None unless every step is a column copy that only a `reject` rule can refuse."""
-        trial, rule_locks, images = Trial([], {}), LockSet(), self._build_images(base)
+        rule_locks: LockSet = {}
+        trial, images = Trial([], {}), self._build_images(base)
         self._executor.locks = trial.locks
         end = len(steps)
         try:
             while (start := len(trial.steps)) < len(steps):
-                window, rules = steps[start:end], list[_PendingRule]()
+                window = steps[start:end]
+                rules: list[_PendingRule] = []
                 results = self._evaluate_steps(window, plans[start:end], [], images, rules)
                 if len(results) < len(window) or (
                     rules and not self._check_rules(rules, results, rule_locks)
@@ -299,7 +301,8 @@ class CopyRunner(ColumnCopyRunner):
         rules: list[_PendingRule],
     ) -> list[StepResult]:
         """Stop at the first step that is not a column copy. The results presume that no rule holds."""
-        results, images = list[StepResult](), dict[tuple[str, Row], Row]()
+        results: list[StepResult] = []
+        images: dict[tuple[str, Row], Row] = {}
         for step, plan in zip(steps, plans, strict=True):
             self._trial_images = trial_images  # Another trial may have run during the previous step.
             if plan and not step.incoming:

@@ -79,8 +79,8 @@ class RequestRunner:
 
     def _run_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
         """Try cached rows first, then one transaction for all remaining trials, and then one for each."""
-        copies, plans = self.copies, dict[int, Plans]()
-        copy_requests = []
+        plans: dict[int, Plans] = {}
+        copies, copy_requests = self.copies, []
         for request in requests:
             is_batch = len(request.steps) > 1  # As SQL, a single step and its rules take one round trip.
             if any(step_plans := [copies.find_plan(step, is_batch) for step in request.steps]):
