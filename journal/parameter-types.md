@@ -14,3 +14,6 @@ locked 16777217. The SQL port, `EXECUTE` and an HTTP string parameter all had th
 
 `PREPARE` is now described at once, which replaced a list of type names that keep an integer's digits.
 A session's cache ends with its modes, because both depend on the search path and on temporary objects.
+
+An independent check ran 198 statements with a repeated string, over 18 column types, against a plain server. Rows and errors were equal in autocommit,
+in a transaction, in a pipeline, prepared and over HTTP.

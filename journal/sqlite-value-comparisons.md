@@ -50,3 +50,15 @@ CPU time with 500,000 rows, as the range of three alternating runs on a busy mac
 Timestamps are not checked. If another member writes a shared column first, the peer must guess its format, and the check would then
 refuse the member's own `datetime('now')` for good. Local offsets that follow daylight saving time would be refused too.
 For UUIDs the same guess is nearly always right, because there is a usual text.
+
+## An independent check of the formats
+
+psycopg in three modes, asyncpg, SQLAlchemy, Django and JDBC stored and found typed UUIDs and times in an empty table and in four formats. Databases of b4dd146
+with mixed columns opened whole, also from the mirror. Django's `bulk_create` and `bulk_update` fail at a SQLite member for their casts, whatever the format.
+
+| Bug | Fix (1aedab2d) |
+|---|---|
+| The logged `UPDATE` failed on a foreign key, and the uniform child column refused its own conversion. At a first start, with foreign keys off, it broke the references. | The script converts all linked columns, and runs as a migration. |
+| A first typed parameter could give a column a format that refuses its own default, such as `lower(hex(randomblob(16)))`. | The default's format is preferred. |
+
+The replaced tests stored mixed text, which is now refused. But an upgraded column can still have it, and only `=` was tested there. A test of the other comparisons is back.

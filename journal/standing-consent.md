@@ -80,3 +80,21 @@ Of seven rules that were removed from the code one at a time, the tests found fi
 
 The recipe for members that only connect outward is tested with a TCP forwarder that accepts and closes as `ssh -R` does. The `ssh` command itself was not run to a
 working tunnel. `promtool check rules` 2.42 accepts the alert file.
+
+## An independent check
+
+| Bug | Fix (17c313f1) |
+|---|---|
+| A removed member got writes as soon as it consented to its removal, which any honest one does. The switch can wait for a resumption, so this had no limit. The test had given the publication to one member only. | A proposal for another subject withdraws the data, whatever the consents. |
+| A publication that removed one of the last two members had no effect, and the other proposed the outdated `members` of its own file. | A proposal that never switches withdraws the data and names the cause. Outdated `members` are ignored. |
+| The leaves of two required members, each the other's hub, aborted each other forever with equal delays. | The delay of a hub depends on its nonce. |
+
+These held, with equal copies and no row for an unlisted peer:
+
+- 360 seeds in which every member could leave and write, with two joins at once, stale publications, old databases, standbys and crashes during switches.
+- 144 schedules that evict a member while a suspended one has an undecided vote, and resynchronizations of a source, a joiner, a removed member, a suspended one and the controller.
+- On real processes with both databases and workers: two joins, two kills and a removal during a suspension, under load. After a removal, HTTP, the SQL port,
+  a large write and a cascade were all refused.
+
+A peer that starts with an old publication or none got the current one before its first write in 8 of 8 starts, but no rule orders the two.
+Any certified peer gets the definition and the suspended members of such a group. Refusing that would hide from a joiner whose consent is missing.
