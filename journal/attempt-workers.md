@@ -119,6 +119,8 @@ The second is the worst case found. A moved attempt leaves the sequencer's wait 
 
 ## What is left
 
+[slots-by-load.md](slots-by-load.md) has since settled 1 and 4, and measured 2 and 3 again.
+
 1. **More than three workers.** `MAX_TRIAL_WORKERS` is the limit that both kinds of claims now reach.
 2. **The applier.** It would take 7% from the sequencer, and with the operations left encoded, part of the 8% for decoding.
 3. **A lighter record for a queued write**, and one validation per worker: a worker could check its own commits, so that the history would not index the keys that only it uses.

@@ -51,7 +51,8 @@ takes no time. Each entry is one seed, as p50/p99 in ms. The same seed after an 
 Merging was not kept. Neither were batches of 48 or 64, four rounds of substitutes, a third or fourth collecting batch, an interval of 4 ms, or a queue that outlasts its last batch:
 each was better for some loads and worse for others. [slots-by-load.md](slots-by-load.md) has the runs on real processes.
 
-520 seeds of `tests.protocol.claim_runs` and `batch_runs`, half of them with workers, equal serial execution, and 300 of them reused a step.
+920 seeds of `tests.protocol.claim_runs` and `batch_runs`, half of them with workers, equal serial execution, and 543 of them reused a step.
+`dejima history run` with `--hot-zone-rate 100` found no violation under 20 faults with attempts in the main process, and under 20 with attempts in workers.
 
 ## Wrong guesses
 
