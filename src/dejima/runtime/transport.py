@@ -193,7 +193,7 @@ class Transport:
         if epoch:
             self._routes[connection.node].sent_payloads.clear()
         sender = connection.node if replica_index < 0 else _get_route_name(connection)
-        self._receiver.handle_messages(sender, decode_payload(self._decode_messages, payload))
+        self._deliver_messages(sender, decode_payload(self._decode_messages, payload))
 
     def _activate_reserve(self, connection: Connection, origin: Origin) -> None:
         self._routes[_get_route_name(connection)].connections.remove(connection)
