@@ -145,6 +145,9 @@ class Comparison:
             from dejima.backends.mysql.installation import run_script
 
             run_script(url := self._create_database(), self._generator.schema)
+            # With only a BEFORE UPDATE trigger, MySQL 8.4 repeats an UPDATE's error 1048 in later INSERTs.
+            for table in self._generator.columns:
+                run_script(url, f"CREATE TRIGGER empty_{table} BEFORE INSERT ON {table} FOR EACH ROW DO 0")
             return self._case.cleanup.enter_context(connect_database(url))
         if self._dialect == "sqlite":
             connection = apsw.Connection(":memory:")

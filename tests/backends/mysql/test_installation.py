@@ -1,8 +1,11 @@
 """What a peer requires of an existing database, and how it reacts to other connections."""
 
 import re
+import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -184,3 +187,40 @@ def test_view_with_inexact_values_is_refused(open_member, columns, view, cause):
     schema = SCHEMA + "ALTER TABLE item ADD ratio FLOAT, ADD name VARCHAR(9) COLLATE utf8mb4_general_ci"
     with pytest.raises(ConfigurationError, match=cause):
         open_member(schema, define_share("g.t", columns, view))
+
+
+def test_server_with_tls_and_a_binary_log_needs_no_superuser(tmp_path):
+    key, certificate, directory = tmp_path / "key.pem", tmp_path / "certificate.pem", tmp_path / "server"
+    options = [
+        "-x509",
+        "-nodes",
+        "-newkey",
+        "rsa:2048",
+        "-subj",
+        "/CN=server",
+        "-addext",
+        "subjectAltName=IP:127.0.0.1",
+    ]
+    subprocess.run(["openssl", "req", *options, "-keyout", key, "-out", certificate], check=True)
+    settings = {"ssl_key": key, "ssl_cert": certificate, "log_bin": "binlog", "binlog_format": "MIXED"}
+    with ExitStack() as cleanup:
+        cleanup.callback(mysql.stop_server, directory, signal.SIGKILL)
+        mysql.ensure_server(directory, {**mysql.SCRATCH_SETTINGS, **settings})
+        url, admin_url = mysql.create_member_database(directory, "a"), mysql.get_database_url(directory, "")
+        mysql.run_sql(admin_url, f"ALTER USER {urlsplit(url).username}@'127.0.0.1' REQUIRE SSL")
+        for suffix, cause in (("", "Access denied"), ("?ssl-mode=VERIFY_IDENTITY", "certificate verify")):
+            with pytest.raises(DatabaseUnavailableError, match=cause):
+                AuditedMember(url + suffix, SCHEMA, SHARE)
+        url += f"?ssl-ca={certificate}"
+        with pytest.raises(ConfigurationError, match="SUPER"):
+            AuditedMember(url, SCHEMA, SHARE)
+
+        mysql.run_sql(admin_url, "SET GLOBAL log_bin_trust_function_creators = 1")
+        schema = f"{SCHEMA} CREATE TABLE note (id INT PRIMARY KEY, body LONGTEXT)"
+        member = cleanup.enter_context(closing(AuditedMember(url, schema, SHARE)))
+        member.commit_statements(INCREMENT, "INSERT INTO note VALUES (1, repeat('x', 3000000))")
+        assert member.select_rows("SELECT value, body FROM item, note") == [(1, "x" * 3_000_000)]
+        # A replica would run the guards for a write that is logged as a statement.
+        events = mysql.run_sql(admin_url, "SHOW BINLOG EVENTS IN 'binlog.000001'")
+        assert not [row for row in events if row[2] == "Query" and 'UPDATE "item"' in row[5]]
+        assert any(row[2].startswith("Update_rows") for row in events)
