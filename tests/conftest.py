@@ -6,6 +6,7 @@ def test_write_reaches_the_end_of_a_chain(start_alliance):
     assert cluster.query_rows("c", "SELECT value FROM item WHERE id = 1") == [(5,)]
 """
 
+import gc
 import shutil
 import signal
 from contextlib import ExitStack, closing
@@ -21,6 +22,7 @@ from dejima.tools.ports import allocate_ports
 from dejima.verification.bench.mysql_sql import convert_schema
 from tests.support.clusters import RunningCluster
 from tests.support.deployments import DeployedAlliance
+from tests.support.fork_server import ForkServers
 from tests.support.members import AuditedMember
 from tests.support.mysql import is_excluded
 
@@ -58,6 +60,17 @@ def pytest_addoption(parser):
     )
 
 
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """The test modules and items last for the session, so the garbage collector need never visit them."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.freeze()
+        gc.enable()
+
+
 def pytest_collection_modifyitems(items):
     """Start with `SLOWEST_PATHS`, so that all workers finish at about the same time."""
     items[:] = [item for item in items if not is_excluded(item)]
@@ -77,7 +90,15 @@ def _print_logs(directory):
         print(f"--- {log_file}\n{log_file.read_text(errors='replace')[-LOG_TAIL_LENGTH:]}")
 
 
+@pytest.fixture(scope="session", autouse=True)
+def fork_servers():
+    """It must see the environment before any other fixture changes it. Its processes start on demand."""
+    with closing(ForkServers()) as servers:
+        yield servers
+
+
 def _manage_clusters(request, tmp_path_factory, postgresql_peers, mysql_peers, default_worker_count):
+    fork_servers = request.getfixturevalue("fork_servers")
     with ExitStack() as cleanup:
 
         def start_alliance(alliance, *, debug=True, deployed=False):
@@ -105,9 +126,11 @@ def _manage_clusters(request, tmp_path_factory, postgresql_peers, mysql_peers, d
             cleanup.callback(stop_cluster, directory, signal.SIGKILL)
             if deployed:
                 cluster = DeployedAlliance(alliance, directory)
-                cluster.start_all_nodes()
+                with fork_servers.replace_starts(cluster):
+                    cluster.start_all_nodes()
             else:
-                start_cluster(directory if alliance is directory else alliance.write_directory(directory))
+                with fork_servers.replace_starts():
+                    start_cluster(directory if alliance is directory else alliance.write_directory(directory))
                 cluster = RunningCluster(directory)
             return cluster
 

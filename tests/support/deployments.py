@@ -164,14 +164,19 @@ class DeployedAlliance(RunningCluster):
         manifest, run_directory = self.manifest, RunDirectory(self.directory)
         role = "peer" if name in manifest.peers else "mirror" if name in manifest.mirrors else "witness"
         arguments = [role, "run", str(self.directory / name), name.removesuffix(MIRROR_SUFFIX)]
-        manifest.nodes[name].pid = start_process(
-            [sys.executable, "-m", "dejima", *arguments, *self.node_options.get(name, ())],
-            run_directory.get_pid_file(name),
-            run_directory.get_log_file(name),
+        manifest.nodes[name].pid = self.start_command(
+            self.directory, name, [*arguments, *self.node_options.get(name, ())]
         )
         write_generated_file(run_directory.manifest_file, manifest, durable=False)
         if wait:
             wait_until_ready(self.directory, [name])
+
+    @staticmethod
+    def start_command(directory, name, arguments):
+        """Run `dejima ARGUMENTS` as the node `name`, and return its pid."""
+        run_directory = RunDirectory(directory)
+        command = [sys.executable, "-m", "dejima", *arguments]
+        return start_process(command, run_directory.get_pid_file(name), run_directory.get_log_file(name))
 
     def start_all_nodes(self):
         for name in self.manifest.nodes:

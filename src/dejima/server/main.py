@@ -5,7 +5,7 @@ import gc
 import logging
 import os
 import signal
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, ExitStack
 from functools import partial
 from pathlib import Path
@@ -64,9 +64,10 @@ async def _serve(
     async with AsyncExitStack() as resources:
         process = NodeProcess(launch, resources, inherited_files)
         process.load_launch = load_launch
+        start_role = _import_role(process)
         gc.freeze()
         gc.enable()  # The syntax trees of compiled rules are cyclic garbage, and would fragment the heap.
-        await _start_role(process, process.launch)
+        await start_role()
         freeze_heap()
         retain_free_memory()
         compact_heap()
@@ -97,26 +98,26 @@ def _can_load_files(load_launch: Callable[[], Launch]) -> bool:
     return True
 
 
-async def _start_role(process: NodeProcess, launch: Launch) -> None:
-    """Import only the role's own modules: a witness needs no database."""
+def _import_role(process: NodeProcess) -> Callable[[], Awaitable[object]]:
+    """Return the node's start function. Import only its role's modules: a witness needs no database."""
+    launch = process.launch
     if isinstance(launch, PeerLaunch) and launch.replica_count > 1:
         from dejima.server.replica import start_replica
         from dejima.server.standby_reloads import install_standby_launch
 
         process.reloader.install_launch = partial(install_standby_launch, process)
-        await start_replica(process, launch)
-    elif isinstance(launch, PeerLaunch):
+        return partial(start_replica, process, launch)
+    if isinstance(launch, PeerLaunch):
         from dejima.server.peer import start_peer
 
-        await start_peer(process, launch)
-    elif isinstance(launch, WitnessLaunch):
+        return partial(start_peer, process, launch)
+    if isinstance(launch, WitnessLaunch):
         from dejima.server.witness import start_witness
 
-        await start_witness(process, launch)
-    else:
-        from dejima.server.mirror import start_mirror
+        return partial(start_witness, process, launch)
+    from dejima.server.mirror import start_mirror
 
-        await start_mirror(process, launch)
+    return partial(start_mirror, process, launch)
 
 
 def _start_profiler(stack: ExitStack, output_file: Path) -> None:

@@ -3,6 +3,7 @@
 It replaces that of the command, whose argument parser holds 13 MB (journal/resident-memory.md).
 """
 
+import gc
 import os
 import signal
 import sys
@@ -45,6 +46,7 @@ def _run_node(
     replica_index: str,
     monitoring_address: str,
 ) -> None:
+    gc.disable()  # `run_node` enables it after the imports.
     from dejima.server.main import run_node
 
     data_path = Path(data_directory) if data_directory else None

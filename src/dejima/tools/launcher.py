@@ -20,7 +20,7 @@ from dejima.tools.manifest import ClusterError, RunDirectory
 from dejima.tools.processes import open_process_files, start_process
 
 _NODE_MODULE = "dejima.server"
-_SHARED_MODULES = (
+SHARED_MODULES = (
     "dejima.server.main",
     "dejima.server.peer",
     "dejima.frontends.pgwire.server",
@@ -35,7 +35,7 @@ _subreaper_lock = Lock()
 def launch_nodes(directory: Path, names: list[str]) -> None:
     """Start each node as a child in its own session, and return once each holds the lock on its pid file."""
     if len(names) > 1:
-        _run_launcher(directory, names)
+        run_launcher(directory, names)
     elif names:
         run_directory, name = RunDirectory(directory), names[0]
         arguments = _format_node_arguments(run_directory, name)
@@ -46,10 +46,10 @@ def _format_node_arguments(run_directory: RunDirectory, name: str) -> list[str]:
     return [sys.executable, "-P", "-m", _NODE_MODULE, str(run_directory.get_launch_file(name))]
 
 
-def _run_launcher(directory: Path, names: list[str]) -> None:
+def run_launcher(directory: Path, names: list[str]) -> None:
     # Every node shows this command line, so it must name none of them.
     arguments = [sys.executable, "-P", "-m", __name__, str(directory)]
-    with _adopt_orphans():
+    with adopt_orphans():
         result = subprocess.run(
             arguments, input="\n".join(names), capture_output=True, text=True, check=False
         )
@@ -59,7 +59,7 @@ def _run_launcher(directory: Path, names: list[str]) -> None:
 
 
 @contextmanager
-def _adopt_orphans() -> Iterator[None]:
+def adopt_orphans() -> Iterator[None]:
     prctl = ctypes.CDLL(None).prctl
     with _subreaper_lock:
         prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
@@ -69,7 +69,7 @@ def _adopt_orphans() -> Iterator[None]:
             prctl(_PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(0))
 
 
-def _fork_node(run_directory: RunDirectory, name: str) -> bool:
+def fork_node(run_directory: RunDirectory, name: str) -> bool:
     """Return True in the child."""
     pid_file, log_file = run_directory.get_pid_file(name), run_directory.get_log_file(name)
     with open_process_files(pid_file, log_file) as (pid_descriptor, log_descriptor):
@@ -84,17 +84,19 @@ def _fork_node(run_directory: RunDirectory, name: str) -> bool:
     return True
 
 
-def _fork_nodes(run_directory: RunDirectory, names: list[str]) -> None:
+def fork_nodes(run_directory: RunDirectory, names: list[str]) -> None:
+    """Return only in a node, after it has stopped."""
     gc.disable()
-    for module in _SHARED_MODULES:
+    for module in SHARED_MODULES:
         importlib.import_module(module)
     for name in names:
-        if _fork_node(run_directory, name):
+        if fork_node(run_directory, name):
             sys.orig_argv = _format_node_arguments(run_directory, name)
             sys.argv[1:] = sys.orig_argv[-1:]
             runpy.run_module(_NODE_MODULE, run_name="__main__")
             return
+    os._exit(0)  # Finalizing the imported modules would delay the caller.
 
 
 if __name__ == "__main__":
-    _fork_nodes(RunDirectory(Path(sys.argv[1])), sys.stdin.read().split())
+    fork_nodes(RunDirectory(Path(sys.argv[1])), sys.stdin.read().split())

@@ -4,6 +4,7 @@ The child executes pickled calls of `_Calls` from its standard input, and exits 
 """
 
 import asyncio
+import gc
 import os
 import pickle
 import subprocess
@@ -16,6 +17,7 @@ from dejima.backends.connect import connect_snapshot
 from dejima.engine.copies.range_digests import RangeSummary
 from dejima.engine.copies.read_snapshots import ReadSnapshot
 from dejima.engine.copies.scans import ScanError, ScanPriority, ViewScan
+from dejima.runtime.memory import GC_THRESHOLDS
 
 SCAN_NICENESS = 10
 
@@ -101,6 +103,7 @@ class _Calls:
 
 def _serve_calls() -> None:
     os.nice(SCAN_NICENESS)
+    gc.set_threshold(*GC_THRESHOLDS)
     calls = _Calls()
     while True:
         method, *arguments = pickle.load(sys.stdin.buffer)

@@ -16,9 +16,11 @@ if __name__ == "__main__":
     if ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL)) or os.getppid() != peer_pid:
         sys.exit(f"error: the worker cannot follow the lifetime of {peer_pid=}")
 
+    from dejima.runtime.memory import GC_THRESHOLDS, retain_free_memory
+
+    gc.set_threshold(*GC_THRESHOLDS)  # Most imports follow the first message of the peer.
     import uvloop
 
-    from dejima.runtime.memory import retain_free_memory
     from dejima.server.workers.worker_side import run_worker
 
     gc.freeze()
