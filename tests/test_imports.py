@@ -285,6 +285,7 @@ def test_protocol_calls_no_database(modules):
         ("dejima.cli.main", {"apsw", "cryptography", "httpx", "psycopg", "sqlglot", "z3"}),
         ("dejima.server.witness", {"cryptography", "psycopg", "sqlglot", "typer", "z3"}),
         ("dejima.server.peer", {"cryptography", "httpx", "psycopg", "pygwire", "typer", "z3"}),
+        ("dejima.server.workers.attempt_host", {"caio", "cryptography", "httpx", "typer", "z3"}),
         ("dejima.tools.deployed_node", {"cryptography", "httpx", "psycopg", "rich", "sqlglot", "typer"}),
     ],
 )

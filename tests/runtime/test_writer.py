@@ -134,7 +134,7 @@ def test_threads_sync_the_log_without_linux_asynchronous_io(tmp_path, monkeypatc
             writer.log.append_records(["failed"])
             assert "Invalid argument" in str(await start_sync(writer))
 
-    monkeypatch.setattr("dejima.runtime.sync_queue.linux_aio", linux_aio)
+    monkeypatch.setattr("caio.linux_aio", linux_aio)
     with open(os.devnull, "wb") as device:
         uvloop.run(run_test(device))
     assert read_records(tmp_path / "mirror") == ["checkpoint", "record"]

@@ -1,13 +1,18 @@
-"""Concurrent `fdatasync` calls that do not block the event loop. A queue runs one batch at a time."""
+"""Concurrent `fdatasync` calls that do not block the event loop. A queue runs one batch at a time.
+
+Only a process that creates a queue imports caio, which probes io_uring for about 65 ms. A worker never does.
+"""
 
 import logging
 import os
 import weakref
 from concurrent.futures import Future, ThreadPoolExecutor
-
-from caio import AbstractOperation, linux_aio
+from typing import TYPE_CHECKING
 
 from dejima.errors import StorageError
+
+if TYPE_CHECKING:
+    from caio import AbstractOperation
 
 logger = logging.getLogger(__name__)
 
@@ -16,6 +21,9 @@ class KernelSyncQueue:
     """Uses Linux asynchronous I/O, which needs no interpreter thread."""
 
     def __init__(self, max_descriptor_count: int) -> None:
+        from caio import linux_aio
+
+        self._linux_aio = linux_aio
         self._context = linux_aio.Context(max_descriptor_count)
         self._operations: list[AbstractOperation] = []
         self._results: list[int] = []
@@ -25,7 +33,7 @@ class KernelSyncQueue:
 
     def submit_syncs(self, descriptors: list[int]) -> None:
         self._results.clear()
-        self._operations = operations = list(map(linux_aio.Operation.fdsync, descriptors))
+        self._operations = operations = list(map(self._linux_aio.Operation.fdsync, descriptors))
         for operation in operations:
             operation.set_callback(self._results.append)
         try:
@@ -72,6 +80,8 @@ class ThreadSyncQueue:
 
 def create_sync_queue(max_descriptor_count: int) -> KernelSyncQueue | ThreadSyncQueue:
     """A kernel or a container may lack asynchronous I/O, and `fs.aio-max-nr` may be exhausted."""
+    from caio import linux_aio
+
     cause = "the system does not support Linux asynchronous I/O"
     if linux_aio is not None:
         try:

@@ -47,6 +47,7 @@ from dejima.storage.replaced_rows import append_replaced_rows, get_replaced_rows
 def import_peer_modules(launch: PeerLaunch) -> None:
     """Load what `start_peer` would import lazily, so that a promotion does not wait for it."""
     select_system(launch.database_url).import_adapter()
+    import_module("caio")
     if launch.sql_address:
         import_module("dejima.frontends.pgwire.server")
 

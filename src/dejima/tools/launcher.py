@@ -21,6 +21,7 @@ from dejima.tools.processes import open_process_files, start_process
 
 _NODE_MODULE = "dejima.server"
 SHARED_MODULES = (
+    "caio",
     "dejima.server.main",
     "dejima.server.peer",
     "dejima.frontends.pgwire.server",
