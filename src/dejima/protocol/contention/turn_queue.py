@@ -14,7 +14,6 @@ from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.coordinator_state import (
     AbortReason,
     BatchPolicy,
-    CoordinatorPhase,
     CoordinatorState,
     Failed,
     StepsRefused,
@@ -39,7 +38,6 @@ _INTERVAL_SECONDS_PER_PARTICIPANT = 0.002
 """Each participant spends about this much CPU time on a batch, whatever its size (journal/write-cpu.md)."""
 _MAX_INTERVAL_SECONDS = 0.02
 """Between the starts of two batches. With a round trip of 5 ms, the votes take that long anyway."""
-_MAX_OVERLAPPED_COUNT = 1
 _PROBE_TICKS = 3
 _REQUEST_RETRY_TICKS = 15
 _PROBE_FIRST_RATIO = 0.2
@@ -74,8 +72,7 @@ class TurnQueue(BatchPolicy):
         self._request_tick = 0
         self.grant: TurnGrant | None = None
         self._attempt: CoordinatorState | None = None
-        self._refusal_ratio = self._last_seconds = 0.0
-        self._overlapped: list[CoordinatorState] = []
+        self._refusal_ratio = 0.0
         self._changed_groups: tuple[str, ...] = ()
         """Those that the last committed batch changed at this peer."""
         self._is_failing = False
@@ -129,9 +126,6 @@ class TurnQueue(BatchPolicy):
             self._end_turn(is_aborted=False)
 
     def handle_tick(self) -> None:
-        if (attempt := self._attempt) is not None and self._may_overlap(attempt):
-            self._overlapped.append(attempt)
-            self._end_turn(is_aborted=False)
         age_ticks = self._clock.tick - self._request_tick
         if self._turn is None or self._attempt is not None or age_ticks < _PROBE_TICKS:
             return
@@ -147,8 +141,7 @@ class TurnQueue(BatchPolicy):
         paced_count = len(attempt.votes) - _MAX_UNPACED_PARTICIPANT_COUNT
         interval_seconds = min(paced_count * _INTERVAL_SECONDS_PER_PARTICIPANT, _MAX_INTERVAL_SECONDS)
         self._next_turn_time = attempt.participation.start_time + interval_seconds
-        if attempt is self._attempt:
-            self._end_turn(is_aborted=False)
+        self._end_turn(is_aborted=False)
 
     def handle_commit(self, attempt: CoordinatorState) -> None:
         self._changed_groups, self._is_failing = tuple(attempt.participation.cascade.checksums), False
@@ -176,20 +169,8 @@ class TurnQueue(BatchPolicy):
         if attempt is self._attempt:
             self._end_turn(is_aborted=True)
 
-    def _may_overlap(self, attempt: CoordinatorState) -> bool:
-        self._overlapped = [each for each in self._overlapped if each.phase is CoordinatorPhase.COLLECTING]
-        return (
-            attempt.phase is CoordinatorPhase.COLLECTING
-            and self._host == self._roster.name
-            and bool(self._waiting)
-            and len(self._overlapped) < _MAX_OVERLAPPED_COUNT
-            and self._clock.now
-            > attempt.participation.start_time + max(0.03, self._last_seconds / (_MAX_OVERLAPPED_COUNT + 1))
-        )
-
     def _record_duration(self, attempt: CoordinatorState) -> None:
         seconds = self._clock.now - attempt.participation.start_time
-        self._last_seconds += (seconds - self._last_seconds) / 4
         if seconds <= MAX_BATCH_SECONDS or attempt.participation.start_time >= self._clock.failover_end_time:
             self._size_limit.record_batch(len(attempt.participation.transactions), seconds)
 
