@@ -63,6 +63,26 @@ Such a pong, or one that waited for the receiver's own stall, is no retransmissi
 
 The one cell without a gain ranged from 159 to 172 before, and from 142 to 285 after. An idle process has no timer to miss, so its stalls still count.
 
+## The latency of hot writes
+
+With the larger turns, three full-size runs of d44750b9 had no failure, although apps lost 27 to 35% of their CPU time. But hot writes took 355 to 427 ms at the median, against 116 at
+1,500/s, and 117 and 173 for the skeleton. At the airport, a turn took 106 to 174 ms on average, of which 78 to 140 were the wait for votes, and only 5 to 13 the order. A write waits for the rest of one turn,
+runs in the next, and awaits the slowest apply. It is also more likely to arrive during a long turn.
+
+These variants ran in random order within one cluster, for 6 s each, at 700 writes/s of which 380 were hot. Medians of six runs on 16 quiet cores, as hot p50/p99 in ms:
+
+| Variant | The app runs for 30% of each 20 ms | For 42% of each 100 ms | `latency_model` at 3,000/s, one app with twice the costs and with stalls; one seed |
+|---|---|---|---|
+| **Unchanged** | 158/362 | 144/282 | 207/485 |
+| The host starts its next turn halfway through a slow one (150fe271) | 186/471 | 125/283 | 191/594 |
+| The same with three turns at once | 209/492 | 128/295 | 169/441 |
+| Floors lead by an eighth of an attempt's lateness, not by half | 170/347 | 132/235 | 254/657 |
+| No leads | 181/456 | 134/265 | 269/856 |
+
+None was kept. The unchanged p50 ranged from 138 to 235 in the first column, and from 130 to 150 in the second. I expected overlapping turns to save a quarter. They save a tenth beside stalls, and
+lose beside a member that lacks CPU time. The likely reason is that it runs the turns' trials one after another, and none during the apply of a predecessor.
+A standard write through that member took 100 and 80 ms, so only about 60 ms of a hot write's median are due to its queue.
+
 ## What stands in the way
 
 The first guess was that a slow member should serve incoming attempts before its own new writes. But those already take a third of the time of its own, and the writes that avoid it hardly wait.
