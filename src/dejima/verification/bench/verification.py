@@ -1,7 +1,8 @@
 """What the checks of every benchmark share: reading the final state and comparing it with a history."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -21,6 +22,7 @@ Rows = dict[int, tuple[Any, ...]]
 
 PAGE_ROW_COUNT = 10_000
 QUERY_TIMEOUT_SECONDS = 60.0
+QUERY_CONCURRENCY = 16
 
 
 class ClusterReader:
@@ -45,6 +47,11 @@ class ClusterReader:
                 if len(page) < PAGE_ROW_COUNT:
                     return rows
                 min_id = page[-1][0] + 1
+
+    def read_concurrently(self, queries: Sequence[tuple[str, str]]) -> list[Rows]:
+        """Like `read_rows` for each (peer, query). An alliance of 1,000 members takes thousands."""
+        with ThreadPoolExecutor(QUERY_CONCURRENCY) as executor:
+            return list(executor.map(lambda each: self.read_rows(*each), queries))
 
     def sum_counters(self, peers: set[str] | None) -> dict[str, int]:
         """Return the protocol's counters since each peer's start, summed over `peers`, or all if None."""

@@ -76,14 +76,13 @@ def check_writes(
         hot_writes = [write for member in region.hot_links for write in streams["hot", member.name]]
         yield from _check_hot_rows(region, reader, hot_writes, parameters.airport_capacity)
         tariff_changes = [write for app in region.apps for write in streams["tariff", app.name]]
-        table = f"{get_tariff_group_name(region)}_tariff"
+        origin, table = region.apps[0].name, f"{get_tariff_group_name(region)}_tariff"
         query = f"SELECT zone_id AS id, base_fare_cents - {INITIAL_FARE_CENTS} AS total FROM {table}"
-        yield from _check_totals(reader, region.apps[0].name, query, tariff_changes, table)
-        for member in (*region.apps, *region.fleets):
-            [query] = get_statements(member.schema, "audit")
-            yield from _check_totals(
-                reader, member.name, query, streams["local", member.name], "private balance"
-            )
+        yield from _check_totals(reader.read_rows(origin, query), tariff_changes, f"{origin} {table}")
+        members = (*region.apps, *region.fleets)
+        queries = [(member.name, get_statements(member.schema, "audit")[0]) for member in members]
+        for (peer, _), rows in zip(queries, reader.read_concurrently(queries), strict=True):
+            yield from _check_totals(rows, streams["local", peer], f"{peer} private balance")
 
 
 def _list_skipped_vehicles(regions: list[Region], faulty_nodes: Collection[str]) -> set[int]:
@@ -133,8 +132,9 @@ def check_breaks(assignments: list[Assignment]) -> Iterator[str]:
 def _check_notes(reader: ClusterReader, writes: list[Sample]) -> Iterator[str]:
     """Check that the private insert of an interactive transaction is present exactly if it committed."""
     interactive_writes = (write for write in writes if "note" in write.parameters)
-    for origin, samples in group_samples(interactive_writes, lambda write: write.origin).items():
-        notes = reader.read_rows(origin, "SELECT note_id AS id FROM activity_note")
+    groups = group_samples(interactive_writes, lambda write: write.origin)
+    results = reader.read_concurrently([(each, "SELECT note_id AS id FROM activity_note") for each in groups])
+    for (origin, samples), notes in zip(groups.items(), results, strict=True):
         for write in samples:
             if (is_present := write.parameters["note"] in notes) != (write.status is Status.COMMITTED):
                 yield f"{origin}: {write.kind} {write.parameters} was {write.status}; note {is_present=}"
@@ -205,12 +205,10 @@ def _check_hot_rows(
         )
 
 
-def _check_totals(
-    reader: ClusterReader, peer: str, query: str, writes: list[Sample], label: str
-) -> Iterator[str]:
-    """Check that each `total` of `query` is the sum of the random amounts that were committed to its row."""
+def _check_totals(rows: Rows, writes: list[Sample], label: str) -> Iterator[str]:
+    """Check that each `total` of `rows` is the sum of the random amounts that were committed to its row."""
     totals: Counter[int] = Counter()
     for write in select_committed(writes):
         totals[write.parameters["id"]] += write.parameters["amount"]
-    actual = {key: row for key, row in reader.read_rows(peer, query).items() if row != (0,)}
-    yield from compare_rows(f"{peer} {label}", actual, {key: (total,) for key, total in totals.items()})
+    actual = {key: row for key, row in rows.items() if row != (0,)}
+    yield from compare_rows(label, actual, {key: (total,) for key, total in totals.items()})

@@ -55,12 +55,16 @@ def read_participants(
         for member in (*region.members, *region.roaming_apps.values())
     }
     change_counts: defaultdict[RowId, Counter[str]] = defaultdict(Counter)
-    for peer, schema in schemas.items():
-        for row_type, query in {
-            _format_query(*counter) for counter in schema["counters"] if counter[0] != "note"
-        }:
-            for (key,) in reader.read_rows(peer, query).values():
-                change_counts[row_type, key][peer] += 1
+    queries = {
+        (peer, query): row_type
+        for peer, schema in schemas.items()
+        for row_type, query in (_format_query(*each) for each in schema["counters"] if each[0] != "note")
+    }
+    for ((peer, _), row_type), rows in zip(
+        queries.items(), reader.read_concurrently(list(queries)), strict=True
+    ):
+        for (key,) in rows.values():
+            change_counts[row_type, key][peer] += 1
     return Participants(change_counts)
 
 
