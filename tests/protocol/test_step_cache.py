@@ -1,16 +1,21 @@
 """The retry of a range batch reuses exactly the steps whose results cannot have changed."""
 
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 
 from dejima.engine.engine import Engine
+from dejima.engine.interface import Step, TrialRequest
 from dejima.engine.jobs import RunTrials
 from dejima.model.transactions import Status
+from dejima.protocol.attempts.participant_state import Execution, Phase, StepCacheEntry
+from dejima.protocol.attempts.step_cache import StepCache
 from dejima.protocol.messages import Vote, VoteType
 from dejima.protocol.sequencer.history import CommitHistory
 from tests.protocol.scenarios import SqlAction
 from tests.protocol.test_range_batches import (
+    APPS,
     BOOK,
     book_rides,
     check_assignments,
@@ -102,6 +107,47 @@ def test_cancellation_does_not_follow_the_claims_of_an_aborted_batch_in_their_re
         is_insertion = [delta.steps[index][0][2] is None for index in sorted(delta.steps)]
         assert is_insertion == sorted(is_insertion)
     check_assignments(scenario, bookings)
+
+
+def run_claims(engine, entries, predecessors=()):
+    """Return the first trial of a batch that books the rides which are the keys of `entries`."""
+    steps = [
+        Step(incoming=[(APPS[ride % 3], [("entry", (ride,), None, (ride, 0, 0))])], records_locks=True)
+        for ride in entries
+    ]
+    skipped_base = [operation for each in predecessors for operation in each.execution.operations]
+    request = TrialRequest(steps, excluded_keys=set(), skipped_base=skipped_base)
+    cache = StepCache(engine, list(entries.values()), predecessors, 0)
+
+    def run_all_steps():
+        return (yield request)
+
+    for evaluation in (cache.combine_steps(request), cache.run_request(run_all_steps(), request)):
+        with pytest.raises(StopIteration) as end:
+            trial = None
+            while True:
+                [trial] = engine.run_trials([evaluation.send(trial)])
+        if end.value.value:
+            return end.value.value
+
+
+def list_claimed_vehicles(trial):
+    return [old[0] for step in trial.steps for table, old, _ in step.operations if table == "vehicle"]
+
+
+def test_commit_within_the_snapshot_of_a_step_does_not_replace_a_removed_claim():
+    """Ride 0 has taken vehicle 0 and was canceled. Ride 2 then took that vehicle, and has timed out."""
+    engine = create_scenario().nodes["d"].database.storage.adapter
+    entries = {ride: StepCacheEntry() for ride in range(4)}
+    [result] = run_claims(engine, {0: entries[0]}).steps
+    predecessor = Mock(phase=Phase.PREPARED, execution=Execution({0: result}, result.operations))
+    run_claims(engine, {1: entries[1]}, [predecessor])
+    predecessor.phase = Phase.APPLIED
+    assert list_claimed_vehicles(run_claims(engine, {2: entries[2], 3: entries[3]})) == [0, 1]
+
+    retry = run_claims(engine, {3: entries[3], 1: entries[1]})
+
+    assert list_claimed_vehicles(retry) == [0, 1]
 
 
 @pytest.mark.parametrize(

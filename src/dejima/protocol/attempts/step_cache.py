@@ -54,6 +54,7 @@ class StepCache:
             key=lambda each: each.attempt.timestamp,
         )
         """The cached steps are compared with their operations, so their commits make no step stale."""
+        self._applied_step_count = len(_list_operations(self.applied_predecessors))
         self._unapplied_predecessors = [
             Predecessor(each, each.execution, each.held_locks) for each in predecessors if each.execution
         ]
@@ -78,7 +79,6 @@ class StepCache:
     def combine_steps(self, request: TrialRequest) -> Evaluation[Trial | None]:
         """Return a trial that skips the predecessors' rows, or None if all steps must run together."""
         steps, base = request.steps, _list_operations(self._predecessors)
-        applied_count = len(_list_operations(self.applied_predecessors))
         combined = Trial([], {PEER_LOCK: READ}, 2**63, claimed_keys=[], skippable_keys=[])
         reused_count = 0
         while (start := len(combined.steps)) < len(steps):
@@ -94,7 +94,7 @@ class StepCache:
             end = len(steps) if cached else self._find_cached_index(start)
             if end - start == len(steps):
                 return None
-            skipped_base = list(chain.from_iterable(base[applied_count:]))
+            skipped_base = list(chain.from_iterable(base[self._applied_step_count :]))
             try:
                 trial = yield structs.replace(request, steps=steps[start:end], skipped_base=skipped_base)
             except DiscardedTrialError as error:
@@ -120,12 +120,17 @@ class StepCache:
         """Return the locks of `cached` if it has the same result on `base`."""
         cached_ids, current_ids = set(map(id, cached.base)), set(map(id, base))
         removed = [each for each in cached.base if id(each) not in current_ids and each]
-        added = [each for each in base if id(each) not in cached_ids and each]
-        key = tuple(map(id, removed)), tuple(map(id, added))
+        applied, added = (
+            [each for each in part if id(each) not in cached_ids and each]
+            for part in (base[: self._applied_step_count], base[self._applied_step_count :])
+        )
+        key = tuple(map(id, removed)), tuple(map(id, applied + added))
         if key not in self._differences:
-            self._differences[key] = ComparedLocks(
-                self._estimator.lock_replaced_operations(list(chain(*removed)), list(chain(*added)))
-            )
+            lock_operations = self._estimator.lock_replaced_operations
+            difference = lock_operations(list(chain(*removed)), list(chain(*added)))
+            # The snapshot of `cached` may have these, so they cannot stand in for the removed operations.
+            merge_locks(difference, lock_operations([], list(chain(*applied))))
+            self._differences[key] = ComparedLocks(difference)
         assert cached.result.locks is not None
         self._estimator.add_intention_locks(locks := cached.result.locks.copy())
         return None if ComparedLocks(locks).has_conflict(self._differences[key]) else locks
