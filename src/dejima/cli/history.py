@@ -9,8 +9,10 @@ import typer
 from typer import Argument, Option
 
 from dejima.cli.bench import (
+    LOAD,
     GeneratedDirectory,
     HotZoneRate,
+    HotZoneRejectedPercent,
     JsonFile,
     OutputDirectory,
     Rate,
@@ -41,6 +43,7 @@ def run_faults(
     kind: Annotated[FaultKind | None, Option(help="Begin every round with a fault of this kind.")] = None,
     rate: Rate = 100,
     hot_zone_rate: HotZoneRate = 0,
+    hot_zone_rejected_percent: HotZoneRejectedPercent = LOAD.hot_zone_rejected_percent,
     template: Annotated[
         Path | None,
         Option(help="Use the benchmark and the parameters of this directory, written by --generate-only."),
@@ -72,6 +75,7 @@ def run_faults(
         is_audited=True,
         has_faults=True,
         hot_zone_rate=hot_zone_rate,
+        hot_zone_rejected_percent=hot_zone_rejected_percent,
     )
     validate_load(parameters, load)
     publish_verdict(run_random_faults(parameters, load, faults, kind, directory, template), json_file)
