@@ -1,5 +1,6 @@
 """The messages of a wide group grow linearly with its members, and no member gets those of all others."""
 
+import dataclasses
 from collections import Counter
 
 import pytest
@@ -9,13 +10,14 @@ from dejima.model.transactions import Status
 from dejima.protocol.attempts.wide_groups import estimate_vote_seconds
 from dejima.protocol.consensus.witness_messages import Heartbeat
 from dejima.protocol.messages import Decision, Delta, FloorRequest, GroupOffer, Ping, Vote
+from dejima.protocol.recovery import recover_state
 from dejima.protocol.recovery_messages import VouchRequest
 from dejima.verification.simulation.actions import UpdateItem
 from dejima.verification.simulation.layout import GroupLayout, Layout, PeerLayout
 from dejima.verification.simulation.safety import check_safety
 from dejima.verification.simulation.schema import STATE_QUERY, build_alliance, open_databases
 from dejima.verification.simulation.state import get_item_id
-from tests.protocol.scenarios import Scenario
+from tests.protocol.scenarios import LayoutScenario, Scenario
 
 MEMBERS = tuple(f"m{index:03}" for index in range(MIN_WIDE_GROUP_SIZE))
 ORIGIN, PARTNER, OTHER = MEMBERS[5:8]
@@ -91,3 +93,26 @@ def test_members_vouch_for_a_restart_without_witnesses_a_few_at_a_time(scenario)
 
     assert 0 < len({each.receiver for each in list_packets(scenario, VouchRequest)}) <= 4
     scenario.wait_until(lambda: scenario.nodes[ORIGIN].has_state("ready"))
+
+
+@pytest.mark.parametrize("stopped_members", ["", "klmn"], ids=["second_group", "successors_are_down"])
+def test_wide_group_contradicts_a_mirror_that_was_rolled_back_with_its_peer(stopped_members, monkeypatch):
+    monkeypatch.setattr("dejima.config.model.MIN_WIDE_GROUP_SIZE", 10)
+    scenario = LayoutScenario("abcdefghij:0 aklmnopqrs:1")
+    peer = scenario.nodes["a"]
+    backup = peer.create_backup()
+    scenario.hold_messages(Heartbeat, sender="a")
+    write = scenario.submit_transaction("s", UpdateItem(get_item_id(1, 0)))
+    assert scenario.wait_for_status(write) is Status.COMMITTED
+    for name in (*WITNESSES, *stopped_members):
+        scenario.nodes[name].crash()
+    peer.restore_database_and_log(backup)
+    monkeypatch.setattr(
+        "dejima.verification.simulation.process.recover_state",
+        lambda records: dataclasses.replace(recover_state(records), is_vouched_by_mirror=True),
+    )
+
+    peer.start()
+    scenario.run_for(3.0)
+
+    assert not peer.has_state("ready")

@@ -1,5 +1,6 @@
 """Decides when a starting peer may answer clients, and keeps other nodes able to vouch for its next start."""
 
+import math
 from collections.abc import Callable
 from dataclasses import InitVar, dataclass
 from itertools import chain
@@ -150,7 +151,7 @@ class Vouching:
         return self._divided_neighbors
 
     def _select_requested_neighbors(self) -> list[str]:
-        """Ask few members of a wide group at a time, and at first always the same ones.
+        """Ask few members of each wide group at a time, and at first always the same ones.
 
         When many start together, connections between all of them would delay the witnesses further.
         """
@@ -159,7 +160,13 @@ class Vouching:
         if self._was_ever_vouched and tick >= _WITNESS_TIMEOUT_TICKS + len(ring) > _WITNESS_TIMEOUT_TICKS:
             offset = tick // _RETRY_TICKS * _WIDE_REQUEST_COUNT % len(ring)
             ring = [each for each in ring if each not in self._replies] or ring[offset:]
-        return narrow + ring[:_WIDE_REQUEST_COUNT]
+            return narrow + ring[:_WIDE_REQUEST_COUNT]
+        # Only a group's own members know its commits, and those with adjacent names may share a machine.
+        selected = dict.fromkeys(narrow)
+        for state in self._groups.states.values():
+            if members := list(filter(set(state.neighbors).__contains__, ring)):
+                selected.update(dict.fromkeys(members[:: math.ceil(len(members) / _WIDE_REQUEST_COUNT)]))
+        return list(selected)
 
     def _list_neighbors(self) -> set[str]:
         members = {member for state in self._groups.states.values() for member in state.neighbors}
