@@ -5,6 +5,7 @@ import pytest
 from dejima.engine.jobs import RunTrials
 from dejima.model.transactions import Status
 from dejima.protocol import backlog
+from dejima.protocol.contention.turn_queue import MAX_BATCH_SIZE
 from dejima.verification.simulation.actions import UpdateItem
 from tests.protocol.open_loop import HOT_UPDATE, InsertRow, count_failures, create_chain, run_load
 from tests.protocol.scenarios import LayoutScenario
@@ -155,9 +156,10 @@ def test_repeated_stalls_refuse_no_write(action, running_seconds):
     assert count_failures(scenario, writes + later_writes) == {}
 
 
-def test_bursts_on_a_hot_row_are_admitted_soon_after_one_has_timed_out(monkeypatch):
+@pytest.mark.parametrize(("batch_size", "failure"), [(256, "timeout"), (MAX_BATCH_SIZE, "pending")])
+def test_bursts_on_a_hot_row_are_admitted_soon_after_one_has_timed_out(batch_size, failure, monkeypatch):
     """Only the writes beyond the first batch time out. The others become pending."""
-    monkeypatch.setattr("dejima.protocol.contention.turn_queue.MAX_BATCH_SIZE", 256)
+    monkeypatch.setattr("dejima.protocol.contention.turn_queue.MAX_BATCH_SIZE", batch_size)
     scenario = create_chain("ab", 0.0025)
 
     def run_burst(timeout_seconds=5.0):
@@ -175,7 +177,7 @@ def test_bursts_on_a_hot_row_are_admitted_soon_after_one_has_timed_out(monkeypat
     for _ in range(7):
         run_burst()
 
-    assert count_failures(scenario, paused_writes).keys() >= {"timeout"}
+    assert count_failures(scenario, paused_writes).keys() >= {failure}
     assert count_failures(scenario, run_burst()) == {}
 
 
