@@ -53,13 +53,31 @@ and a controller that has lost its log could reuse a number.
 
 The member runs its putbacks twice: once before the switch, so that a rejected catch-up stops nobody's writes, and once under the switch's locks.
 So the pause grows with the missed rows, by about 18 µs for each on SQLite and 60 µs on PostgreSQL. Reusing the first trial would shorten it, but it would have to be validated against the member's own local writes.
+Even then the member would log and apply all rows before its next vote. A pause that is independent of them needs a first switch that only fixes a
+prefix, which the member applies while it stays suspended, and a second for the rest. That is neither modelled nor built.
 
 ## Flapping
 
 A fleet that is down for 4 s of every 7 s never reaches a timeout of 10 s, and would fail over half of all hot writes for ever. So recent outages
-count toward the timeout, and each further suspension doubles the delay of the resumption. In 88 s, 141 hot writes failed with a fleet that
-stayed away, and 156 and 176 with two kinds of flapping. The goal of no more harm is missed by that much: a fleet that has resumed costs
-another 1.8 s of hot writes when it fails again. A first delay above 5 s would avoid some of that, and delay every ordinary return.
+count toward the timeout, and each further suspension doubles the delay of the resumption. That was not enough. A first outage of 12 s costs
+as much as an endless one, and each later one failed another 1.8 s of hot writes.
+
+| Option | Verdict |
+|---|---|
+| A longer first delay of the resumption | It must stay under 10 s, so a fleet that is up for 11 s defeats it. |
+| Repeat the request above the protocol, as a client would | Unsafe. Between two repetitions its key shows `unavailable`, which promises that the write will not commit. |
+| Make writes wait for any suspendable member | It delays every refusal of a first outage by seconds. |
+| **Keep a write open for up to 4 s if its member has resumed within five minutes** | Chosen, with a timeout of 1.2 s for that member. It needs no message, and the write has no attempt meanwhile. |
+| **Count a finished outage twice** | Chosen too, for a fleet that was never suspended. Two outages of about 9 s can still exceed one timeout by 1.2 s. |
+
+| `fleet_1` is paused, failed hot writes in 88 s | Before | After |
+|---|---|---|
+| Throughout | 141 | 135 |
+| For 4 s of every 7 s | 156 | 93 |
+| For 12 s of every 19 s | 176 | 141 |
+
+Each is one run, and three runs of a single outage failed 135, 141 and 150. The second outage of the last row shows no burst of failures any more, and raises the hot writes' p99 to 1.3 s.
+`tests/protocol/test_flapping.py` compares exact counts for five patterns, of which three failed before.
 
 [The manual](../docs/suspension.md#measurements) has the other figures. The option adds 0.5% to the mean CPU time per write, which is less than runs differ.
 
@@ -76,6 +94,8 @@ The history checker's first run had no missed write: random faults are shorter t
 
 ## Wrong guesses
 
+- A pause of 254 ms after ten minutes was taken for a cost of the long absence. The main job misses only 19 tariff changes and the hot rows in that time. That run shared
+  its cores with other work, and in a second one the slowest hot write took 66 ms.
 - A catch-up sees a key update as a deletion and an insertion, which would drop the row's private data. Key updates are refused during a suspension.
 - A delegated write runs at the queue host, and could commit without its suspended origin, which must run its own form of it. It is refused.
 - The controller's log was assumed to be one of several with each epoch. The simulator found a switch whose only party was the controller, which then lost
