@@ -36,3 +36,5 @@ No step dominates. Garbage collection takes 0.05 s, and higher thresholds gained
 What stands in the way is compiling at all: 1.5 s for shares that differ only in a constant. Either the compiled shares are stored, which needs plans without closures and a key that
 covers every function of the server, or equal shares are compiled once with that constant as a parameter. Neither was built. Compiling lazily would let a peer start with a
 rule that no longer fits its schema.
+
+Since the shares of one shape have one lookup and one temporary view, the first commit comes 2.31, 2.63 and 2.30 s after the restart. Other changes landed between the two measurements.

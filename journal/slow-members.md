@@ -83,6 +83,8 @@ None was kept. The unchanged p50 ranged from 138 to 235 in the first column, and
 lose beside a member that lacks CPU time. The likely reason is that it runs the turns' trials one after another, and none during the apply of a predecessor.
 A standard write through that member took 100 and 80 ms, so only about 60 ms of a hot write's median are due to its queue.
 
+Early seals make a slow coordinator repeat writes, so I also limited them by aborted attempts instead of by stalls. In the model, with three seeds, that lowered neither their number nor any latency.
+
 ## What stands in the way
 
 The first guess was that a slow member should serve incoming attempts before its own new writes. But those already take a third of the time of its own, and the writes that avoid it hardly wait.
