@@ -1,0 +1,55 @@
+# A MySQL back end with one writer connection
+
+## Problem
+
+A member with MySQL or MariaDB could not join. Those servers have no switch for triggers, no transactional DDL and no deferred
+constraints. Their foreign-key actions fire no trigger, and their default collations ignore case and accents.
+
+## Decision
+
+`backends/mysql` has about 3,500 lines, and follows SQLite's shape: one connection runs all trials and applies. Triggers write row
+images to a table that each trial rolls back, and a commit replays the images. [mysql.md](../docs/mysql.md) lists what is refused.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does a replay skip triggers? | The design's `IF @dejima_replay IS NULL` loses rows, see below. | `foreign_key_checks = 0` on the connection that holds the writer's named lock. A replay needs that setting anyway. |
+| Who may write? | `USER()` would admit any client with the peer's password, and a second peer. | The holder of the named lock. |
+| What stops an implicit commit inside a trial? | XA makes it an error, but costs three more statements per trial. | Plain transactions. The peer refuses DDL and `CALL`, and the server refuses them in triggers and functions. |
+| Lock keys of case-insensitive text | `WEIGHT_STRING` costs a round trip per key, and Python's case folding differs from the server's. | The weights of all code points are read at the start, in 0.2 s per collation. Collations with contractions lock the table. |
+| Foreign-key actions | Emulating them in triggers changes which of the member's triggers fire. | A write that would cascade is refused. |
+| Direct DDL | MySQL has no event triggers. | A thread compares the definitions once per second. A write that affects rows but captures none is refused at once. |
+
+## The user variable that lost rows
+
+On MySQL 8.4.2, a trigger keeps the result of `@name IS NULL` from its first run in the table cache, if the connection of a later run has
+never defined that variable. Connections whose ids are equal modulo 16 share a cache. So after one replay, another connection skipped its triggers.
+
+| Condition in the trigger | Sequences of connections that lost rows, of 64 |
+|---|---|
+| `@replay IS NULL`, MySQL 8.4.2 | 6 |
+| `NOT (@replay <=> 1)` | 0 |
+| `@@foreign_key_checks` | 0 |
+| `@replay IS NULL`, MariaDB 10.11 | 0 |
+
+The second form depends on the optimizer too, and any client could set the variable. The capture triggers must not depend on either.
+
+## Wrong guesses
+
+- `CAST(x AS CHAR(40))` seemed to keep all digits of a computed double. MySQL rounds one of more than 22 characters, so a replay stored
+  -1.23456789012346e-100 for -1.2345678901234567e-100. Only `JSON_ARRAY` is exact on both servers. MariaDB, which CI runs, has no such limit.
+- Spaces around a parameter seemed harmless. They turned `1--:x` into a comment.
+- One difference that the generator reported was the reference's fault. If a table has a `BEFORE UPDATE` trigger but no `BEFORE INSERT` trigger, MySQL 8.4.2
+  repeats an update's "cannot be null" error in later inserts. Every managed table has both.
+- PyMySQL builds a TLS context for each connection, in 100 ms, unless `ssl_disabled` is set.
+
+## Runs on MySQL 8.4.2
+
+CI runs MariaDB 10.11.19. With conda-forge's MySQL first on `PATH`, at fba8cbb0:
+
+| Check | Result |
+|---|---|
+| `pytest tests/promises tests/engine tests/backends/mysql -k mysql` | 364 passed, and 2 expected failures that the other databases share |
+| `differential --mysql`, seeds 100 to 130 | No difference |
+| `recovery --mysql`, seeds 100 to 102 | No failure |
+| `dejima history run --database all --faults 40 --rate 40 --seed 7` | No violation in 2,866 writes |
+| The same with `--database mysql --kind kill-database --faults 16 --seed 8` | No violation in 2,028 writes and 8 kills of the server |
