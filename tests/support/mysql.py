@@ -22,7 +22,7 @@ CONFORMANCE_MODULES = {
     "test_reject_rules": {},
     "test_statement_locks": {},
     "test_steps": {"deferred_foreign_key": _FOREIGN_SQL, "hazard_26": _CASCADE},
-    "test_store": {"query_timeout": "the server limits the recursion of its query"},
+    "test_store": {},
     "test_view_deltas": {r"-grouped\]": "it expects sum() to be an integer"},
     "test_wide_rows": {},
 }

@@ -169,11 +169,14 @@ class Connection:
         self._has_timed_out = self._has_unread_reply = self._is_busy = False
         # Text that no column gives a collation compares exactly, as it does in the engine.
         collation = "utf8mb4_nopad_bin" if self.is_mariadb else "utf8mb4_0900_bin"
+        # At its default limit, MariaDB returns a part of a recursive query's rows with only a warning.
+        recursion_limit = "max_recursive_iterations" if self.is_mariadb else "cte_max_recursion_depth"
         self.execute(
             f"SET NAMES utf8mb4 COLLATE {collation}, sql_mode = '{STRICT_SQL_MODE}', time_zone = '+00:00', "
             "autocommit = 1, sql_select_limit = 18446744073709551615, sql_safe_updates = 0, "
             "sql_auto_is_null = 0, sql_quote_show_create = 1, completion_type = 0, foreign_key_checks = 1, "
-            "unique_checks = 1; SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ"
+            f"unique_checks = 1, {recursion_limit} = {2**32 - 1};"
+            "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ"
         )
 
     @property
