@@ -5,6 +5,7 @@
 An interactive booking of five statements made six round trips to its backend, or eight with an idempotency key, and 17 messages
 between the app's processes. Its rows were written three times: in the session, before the returning putback, and by the apply.
 The targets for TPC-B with 8 clients are 0.3x of a direct connection on managed tables, and 0.6x on unmanaged ones. **Both are missed.**
+[origin-costs.md](origin-costs.md) continues from here.
 
 ## What each change gains
 
