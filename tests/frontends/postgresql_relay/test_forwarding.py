@@ -1,12 +1,16 @@
 """A block of unmanaged statements is only forwarded, and becomes a full transaction at any other event."""
 
+import os
+import signal
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import tomli_w
 
 from dejima.frontends.postgresql_relay.forwarding import MAX_BLOCK_STATEMENT_COUNT
 from tests.frontends.postgresql_relay.member import REJECTED_VALUE, get_result, get_values
-from tests.support.clusters import wait_until
+from tests.support.clusters import run_command, wait_until
 
 INSERT_SQL, COUNT_SQL = "INSERT INTO cache VALUES ({})", "SELECT count(*) FROM cache"
 SERIES_SQL = "SELECT id FROM cache, generate_series(1, {})"
@@ -91,3 +95,19 @@ def test_migration_aborts_the_block(open_block, connect):
     connect().execute("CREATE TABLE forwarded (item_id int REFERENCES item)")
     connect().execute("DROP TABLE forwarded")
     assert [get_result(connection, sql) for sql in ("COMMIT", COUNT_SQL)] == ["40001", [(0,)]]
+
+
+@pytest.mark.parametrize("open_block", [None], indirect=True)
+def test_commit_reports_its_own_outcome_if_the_rules_change_while_it_runs(cluster, open_block):
+    connection, path = open_block(), cluster.directory / "peers/a/peer.toml"
+    document = tomllib.loads(path.read_text())
+    document["shares"][-1]["reject"] = [{"when": "new.value = -12345", "message": "unused"}]
+    path.write_text(tomli_w.dumps(document))
+    with ThreadPoolExecutor() as pool:
+        os.kill(backend_pid := connection.info.backend_pid, signal.SIGSTOP)
+        try:
+            result = pool.submit(get_result, connection, "COMMIT")
+            run_command("reconfigure", cluster.directory)
+        finally:
+            os.kill(backend_pid, signal.SIGCONT)
+    assert (result.result(), get_result(connection, COUNT_SQL)) in [("COMMIT", [(1,)]), ("40001", [(0,)])]

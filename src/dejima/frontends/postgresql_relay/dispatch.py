@@ -338,14 +338,16 @@ class Dispatcher:
 
     def begin_transaction(self) -> Transaction:
         self._backend.prepare_capture()
-        return self.create_transaction()
+        transaction = self.create_transaction()
+        if self._state.database.is_closed:  # Since the command began.
+            self._backend.expire_rules()
+        return transaction
 
     def create_transaction(self) -> Transaction:
+        """This sends nothing to the backend, which may be running a forwarded request."""
         self.transaction = Transaction(self._service, self._channel, self._state, self.statements)
         self._partial_copy_pattern = self._service.get_partial_copy_pattern()
         self._may_notify = self._channel.is_cleaning_up = False
-        if self._state.database.is_closed:  # Since the command began.
-            self._backend.expire_rules()
         return self.transaction
 
     async def commit_implicitly(self, transaction: Transaction) -> None:
