@@ -87,7 +87,10 @@ Two options were rejected on paper.
 - **Managed TPC-B** stays at 0.07x to 0.08x. 0.3x allows 2.5 ms per transaction with 8 clients. The main thread alone computes for 1.0 ms of each, so it saturates at 0.1x.
   Each transaction also waits in turn for four lock requests, a trial, the log's sync and the server's commit, while it holds one of eight branch rows.
 
-## Wrong guess
+## Wrong guesses
 
 The role switch discards every cached plan, and its connection took nearly as much server time as all other trials together. Planning looked like the cause.
 But the same statements without the switch are only 22% cheaper, because the member's triggers and foreign keys then run.
+
+Creating the `Transaction` of a forwarded block looked like pure bookkeeping. But during a change of rules it also aborted that transaction, and so sent a `ROLLBACK` behind
+the running request: a `COMMIT` that had succeeded was answered with `ROLLBACK`. The first tests aborted only an idle block. 74ab3bb0 fixed it.
