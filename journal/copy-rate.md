@@ -19,19 +19,37 @@ A PostgreSQL joiner and source, with rows of six columns. The machine was busy, 
 Those are 400,000 rows without other writes. The joiner's main process had 109 MB, and the source's 84. With 150,000 rows and the start of the
 joiner, a join took 13.5 s instead of 49, and the `INSERT` 10.2 s.
 
-**Under load the target of 20,000 rows/s is missed.** Beside 200 updates/s, with all four peers and their server on 8 cores, the whole command took
+Under load that missed the target of 20,000 rows/s. Beside 200 updates/s, with all four peers and their server on 8 cores, the whole command took
 39.8 s for 400,000 rows, against 26.4 s when idle. Nearly every chunk then has an updated row, and only pure insertions overlapped. Letting updates overlap
 too gave 32.3 s, or 12,400 rows/s including about 6 s before the first row. The updates had a p99 of 49 ms.
 
-A chunk starts small because nothing tells the width of the rows in advance, and shrinks to about 1 MiB. The receiver holds at most two.
+A chunk starts small because nothing tells the width of the rows in advance, and shrinks to about 1 MiB. The receiver holds at most five.
 
 I expected more from overlapping the apply. The trial is the longest stage: it took 41 us per row in its worker, and the
-receiver's main process 18. Two trials at once would be the next step, and need an order for a key that two chunks contain.
+receiver's main process 18. So [two trials](#two-trials-at-a-time) now run at once.
 
 An overlapping trial is validated by locks like any other. But the lookup that finds a row already equal takes no lock, so only chunks with
 disjoint keys and no deletion overlap. If a trigger makes consecutive chunks conflict, the first conflict ends the overlapping.
 
 The source used to keep its snapshot open until the last key was taken, which is 8 minutes for 10 million rows. The keys now wait in a temporary file.
+
+## Two trials at a time
+
+The joiner's worker was 57% busy and its main process 29%, and they took turns with the server. Now a second trial runs meanwhile. A first version made a whole chunk wait if
+another had one of its keys, and gained nothing that a busy machine could show: the source sends an updated row again, so nearly every chunk has such a key. Now only that row waits.
+
+A trial that ran beside another is not believed if it is refused, since the other may have its parent row. It runs again alone, and the overlapping ends. So it does if the other chunk has changed one of its keys.
+
+400,000 rows beside 200 updates/s, with all peers and their server on 8 reserved cores. Old and new alternated, and every completed run verified. Other work loaded the machine during the first two pairs.
+
+| Rows/s | One trial | Two trials |
+|---|---|---|
+| While copying | 12,800, 17,400, 17,600, 18,800 | 27,800, 18,200, 32,500, 32,800 |
+| The whole command, with 5 to 7 s before the first row | 10,100, 13,400, 14,100, 15,000 | 19,000, 13,500, **22,900, 22,600** |
+| p99 of the updates, ms | 124, 79, 58, 57 | 92, 171, 78, 70 |
+| The joiner's main process, MB | 120 | 130 to 133 |
+
+A fifth run with one trial copied 10,900 rows/s on the loaded machine, and its partner was cut off. Without load, a join of 150,000 rows takes 1.3 times as long as their `INSERT`.
 
 ## Partial copies stay visible
 

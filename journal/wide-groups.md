@@ -46,3 +46,6 @@ ping that something waits for is repeated after 0.1 s again since then.
 | A digest in place of the 10 kB of member names in each vote | Decrypting and decoding were 11% of the coordinator's samples, and the system calls of sending 39%. It needs a protocol level. |
 
 `dejima verify` starts a scanner process at every member at once. On one machine that doubled the memory, to over 60 GB. So a restarted member compares with four others, and only the first member with all.
+With 130 peers, a harmless outside commit started five scanners, and a changed row was found within 3.3 s.
+
+**Still quadratic:** the offers of a change without a subject. After that row had stopped the group, each of the 130 members had a connection to every other. It needs the hub that a join by standing consent has.
