@@ -79,7 +79,8 @@ as much as an endless one, and each later one failed another 1.8 s of hot writes
 Each is one run, and three runs of a single outage failed 135, 141 and 150. The second outage of the last row shows no burst of failures any more, and raises the hot writes' p99 to 1.3 s.
 `tests/protocol/test_flapping.py` compares exact counts for five patterns, of which three failed before.
 
-[The manual](../docs/suspension.md#measurements) has the other figures. The option adds 0.5% to the mean CPU time per write, which is less than runs differ.
+[The manual](../docs/suspension.md#measurements) has the other figures. With 12 fleets, the option added 0.5% to the mean CPU time per write in three alternating pairs.
+With 60, successive runs differed by 30% in the wrong direction, so each pair ran at the same time: +0.4% and -1.0%, and +10% on overloaded cores.
 
 ## Checks
 
