@@ -36,20 +36,24 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.contention.ranges import STALL_TICKS, ClaimedRange, ClaimedRanges
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Batch, Delta, Finished, Progress
+from dejima.protocol.messages import Batch, Delta, Finished, Progress, VoteType
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.refusals import create_transfer_refusal
+from dejima.protocol.refusals import RULE_CODES, create_transfer_refusal
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.retries import BATCH_DEPENDENT_CODES
 
-MAX_BATCH_SIZE = 32
+MAX_BATCH_SIZE = 128
+"""A slow member delays a batch whatever its size. A larger one's trial would approach `STALL_TICKS`."""
 _MAX_COLLECTING_COUNT = 2
-"""One more may start if it is full. A smaller one would only wait for the proposals of the others."""
-_MIN_OVERLOAD_COUNT = 3 * MAX_BATCH_SIZE
-"""A shorter queue is late because a member is slow, and empties with the next batches."""
+_LARGE_BATCH_SIZE = 32
+"""One more batch may collect votes at this size. A smaller one would only wait for the others' proposals."""
+_MIN_OVERLOAD_COUNT = 96
+"""A shorter queue is late because a member is slow, and empties with the next batch."""
+_DRAIN_FACTOR = 3
+"""A queue is no overload if as many writes have committed in this multiple of `max_queue_delay_ms`."""
 _BATCH_INTERVAL_SECONDS = 0.008
 """While a batch collects votes. Each batch is proposed a round of the witnesses after the one before it."""
-_MAX_SUBSTITUTION_COUNT = 2
+_MAX_SUBSTITUTION_COUNT = 4
 """After this many refused batches in a row, all steps behind the first refused one become probes."""
 _MAX_ABORT_COUNT = 4
 """A write whose batches abort this often for other reasons than a refusal returns to its origin."""
@@ -66,8 +70,12 @@ class _Write:
     """Otherwise it changes the rows at the head of the range, as a cancellation does."""
     is_probe: bool = False
     needs_substitute: bool = False
-    is_retried: bool = False
-    """A refusal has aborted its batch, in which it had the same position."""
+    refused_number: int = 0
+    """Until its retry starts, the number of its batch that a refusal has aborted."""
+    refused_batch_count: int = 0
+    """Since one of its batches last committed."""
+    was_probe: bool = False
+    """All members have accepted it as a probe, so its refusal may have been provisional."""
     abort_count: int = 0
     cache_entry: StepCacheEntry = field(default_factory=StepCacheEntry)
 
@@ -133,8 +141,8 @@ class RangeQueue(BatchPolicy):
         self.batches: dict[CoordinatorState, dict[int, _Write]] = {}
         """The undecided ones in execution order, each with its writes by step index."""
         self._next_start_time = 0.0
-        self._refused_batch_count = 0
-        """Since the last proposal."""
+        self._recent_commits: deque[tuple[float, int]] = deque()
+        """The time and the step count of each."""
         self._report_tick = scheduler.clock.tick
         """When the last batch committed, or the origins were last told that none does."""
 
@@ -145,10 +153,10 @@ class RangeQueue(BatchPolicy):
         if CoordinatorPhase.PRIVATE in phases or not scheduler.ranges.may_start_trial(self._range):
             return math.inf
         if collecting_count := phases.count(CoordinatorPhase.COLLECTING):
-            is_full = len(self.waiting) >= MAX_BATCH_SIZE
-            if collecting_count >= _MAX_COLLECTING_COUNT + is_full:
+            is_large = len(self.waiting) >= _LARGE_BATCH_SIZE
+            if collecting_count >= _MAX_COLLECTING_COUNT + is_large:
                 return math.inf
-            if now < self._next_start_time and not is_full:
+            if now < self._next_start_time and not is_large:
                 return self._next_start_time
         if writes := self._take_writes():
             self._next_start_time = now + _BATCH_INTERVAL_SECONDS
@@ -157,14 +165,7 @@ class RangeQueue(BatchPolicy):
 
     def handle_tick(self) -> None:
         scheduler, clock = self._scheduler, self._scheduler.clock
-        limit_ms = scheduler.roster.alliance.settings.max_queue_delay_ms
-        late_time = clock.now - limit_ms / 1000
-        while len(self.waiting) > _MIN_OVERLOAD_COUNT and not self.waiting[0].is_retried:
-            if max(self.waiting[0].ticket.start_time, clock.get_backlog_end_time()) >= late_time:
-                break
-            message = f"the write could not start within max_queue_delay_ms={limit_ms}"
-            refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, scheduler.roster.name)
-            scheduler.refuse_write(self.waiting.popleft(), refusal)
+        self._refuse_late_writes()
         if clock.tick - self._report_tick >= STALL_TICKS + clock.slack_ticks:
             self._report_tick = clock.tick
             for write in chain(self.waiting, *(writes.values() for writes in self.batches.values())):
@@ -180,8 +181,46 @@ class RangeQueue(BatchPolicy):
             ):
                 return scheduler.coordinator.abort_attempt(attempt, Interrupted())
 
-    def handle_proposal(self, attempt: CoordinatorState) -> None:
-        self._refused_batch_count = 0
+    def _refuse_late_writes(self) -> None:
+        """Refuse the oldest writes without a trial, while the backlog exceeds the recent commits."""
+        scheduler, clock, commits = self._scheduler, self._scheduler.clock, self._recent_commits
+        limit_ms = scheduler.roster.alliance.settings.max_queue_delay_ms
+        while commits and commits[0][0] < clock.now - _DRAIN_FACTOR * limit_ms / 1000:
+            commits.popleft()
+        excess_count = len(self.waiting) - max(_MIN_OVERLOAD_COUNT, sum(count for _, count in commits))
+        late_time = clock.now - limit_ms / 1000
+        if excess_count <= 0 or clock.get_backlog_end_time() >= late_time:
+            return
+        message = f"the write could not start within max_queue_delay_ms={limit_ms}"
+        refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, scheduler.roster.name)
+        new_writes = (each for each in self.waiting if not (each.refused_number or each.cache_entry.cached))
+        for write in [each for each in new_writes if each.ticket.start_time < late_time][:excess_count]:
+            self.waiting.remove(write)
+            scheduler.refuse_write(write, refusal)
+
+    def check_dissent(self, attempt: CoordinatorState) -> AbortReason | None:
+        """Retry a refused batch without awaiting its origins and its predecessors.
+
+        Its refusals are then provisional. They only select the probes, whose refusals a commit makes final.
+        """
+        if set(attempt.non_yes_votes.values()) != {VoteType.NO}:
+            return None
+        writes, labels = self.batches[attempt], self._scheduler.roster.group_labels
+        if attempt.unbalanced_groups.keys() - {labels[write.delta.group] for write in writes.values()}:
+            return None
+        refusals = attempt.collect_refusals()
+        refused = {
+            index: write
+            for index, write in writes.items()
+            if index in refusals
+            and not write.is_probe
+            and attempt.participation.cascade.is_step_shared(index)
+        }
+        if not refused or any(write.was_probe for write in refused.values()):
+            return None
+        if any(refusals[index].code not in RULE_CODES for index in refused):
+            return None
+        return StepsRefused({index: refusals[index] for index in refused})
 
     def handle_local_commit(self, attempt: CoordinatorState) -> None:
         """This peer has refused every step."""
@@ -194,6 +233,7 @@ class RangeQueue(BatchPolicy):
         scheduler, participation = self._scheduler, attempt.participation
         number, refusals = participation.header.number, attempt.collect_refusals()
         self._report_tick = scheduler.clock.tick
+        self._recent_commits.append((scheduler.clock.now, len(self.batches[attempt])))
         steps_by_origin: dict[str, list[int]] = {}
         for index, write in reversed(self.batches.pop(attempt).items()):
             if (refusal := refusals.get(index)) is not None:
@@ -204,7 +244,7 @@ class RangeQueue(BatchPolicy):
                     number, (scheduler.roster.name, refusal.peer), refuse_write
                 )
             elif write.is_probe:
-                write.is_probe = False
+                write.is_probe, write.was_probe, write.refused_batch_count = False, True, 0
                 self.waiting.appendleft(write)
             else:
                 steps_by_origin.setdefault(write.delta.header.coordinator, []).append(index)
@@ -249,14 +289,13 @@ class RangeQueue(BatchPolicy):
     def _select_probes(
         self, writes: dict[int, _Write], refusals: dict[int, Refusal], batch: ParticipantState
     ) -> None:
-        may_substitute = self._refused_batch_count < _MAX_SUBSTITUTION_COUNT
-        self._refused_batch_count += 1
+        refused_batch_count = max((write.refused_batch_count for write in writes.values()), default=0)
+        may_substitute = refused_batch_count < _MAX_SUBSTITUTION_COUNT
         self._scheduler.outbox.counters["refused_range_batches"] += 1
         is_past_refusal = False
-        for write in self.waiting:
-            write.is_retried = False
         for index, write in writes.items():
-            refusal, write.is_retried = refusals.get(index), True
+            refusal, write.refused_number = refusals.get(index), batch.header.number
+            write.refused_batch_count += 1
             if refusal is not None and refusal.code in BATCH_DEPENDENT_CODES:
                 self._scheduler.refuse_write(write)
             elif refusal is not None and not write.is_probe and batch.cascade.is_step_shared(index):
@@ -268,12 +307,14 @@ class RangeQueue(BatchPolicy):
     def _take_writes(self) -> list[_Write]:
         waiting = self.waiting
         writes: list[_Write] = []
-        while waiting and (waiting[0].is_retried or not waiting[0].is_open()):
+        while waiting and (waiting[0].refused_number or not waiting[0].is_open()):
+            if writes and waiting[0].refused_number not in (0, writes[0].refused_number):
+                break
             if (write := waiting.popleft()).is_open():
                 writes.append(write)
         if writes:
             return self._add_substitutes(deque(writes))
-        while waiting and len(writes) < MAX_BATCH_SIZE and not waiting[0].is_retried:
+        while waiting and len(writes) < MAX_BATCH_SIZE and not waiting[0].refused_number:
             if writes and writes[0].cache_entry.cached and writes[-1].is_claim and not waiting[0].is_claim:
                 break  # The claims of an aborted batch would take other rows.
             if (write := waiting.popleft()).is_open():
@@ -287,7 +328,7 @@ class RangeQueue(BatchPolicy):
         writes = []
         while retried:
             writes.append(write := retried.popleft())
-            needs_substitute, write.needs_substitute, write.is_retried = write.needs_substitute, False, False
+            needs_substitute, write.needs_substitute, write.refused_number = write.needs_substitute, False, 0
             if not (needs_substitute and retried):
                 continue
             if (substitute := self._find_substitute()) is not None:
