@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import tomli_w
+from psycopg.pq import DiagnosticField
 
 from dejima.frontends.postgresql_relay.forwarding import MAX_BLOCK_STATEMENT_COUNT
 from tests.frontends.postgresql_relay.member import REJECTED_VALUE, get_result, get_values
@@ -97,17 +98,32 @@ def test_migration_aborts_the_block(open_block, connect):
     assert [get_result(connection, sql) for sql in ("COMMIT", COUNT_SQL)] == ["40001", [(0,)]]
 
 
-@pytest.mark.parametrize("open_block", [None], indirect=True)
-def test_commit_reports_its_own_outcome_if_the_rules_change_while_it_runs(cluster, open_block):
-    connection, path = open_block(), cluster.directory / "peers/a/peer.toml"
+def run_during_rule_change(cluster, connection, sql):
+    """Return the result of `sql`, which the backend receives before the change and runs after it."""
+    path, backend_pid = cluster.directory / "peers/a/peer.toml", connection.info.backend_pid
     document = tomllib.loads(path.read_text())
-    document["shares"][-1]["reject"] = [{"when": "new.value = -12345", "message": "unused"}]
+    document["shares"][-1]["reject"] = [{"when": f"new.value = -{backend_pid}", "message": "unused"}]
     path.write_text(tomli_w.dumps(document))
     with ThreadPoolExecutor() as pool:
-        os.kill(backend_pid := connection.info.backend_pid, signal.SIGSTOP)
+        os.kill(backend_pid, signal.SIGSTOP)
         try:
-            result = pool.submit(get_result, connection, "COMMIT")
+            result = pool.submit(get_result, connection, sql)
             run_command("reconfigure", cluster.directory)
         finally:
             os.kill(backend_pid, signal.SIGCONT)
-    assert (result.result(), get_result(connection, COUNT_SQL)) in [("COMMIT", [(1,)]), ("40001", [(0,)])]
+    return result.result()
+
+
+@pytest.mark.parametrize("open_block", [None], indirect=True)
+def test_commit_reports_its_own_outcome_if_the_rules_change_while_it_runs(cluster, open_block):
+    result = run_during_rule_change(cluster, connection := open_block(), "COMMIT")
+    assert (result, get_result(connection, COUNT_SQL)) in [("COMMIT", [(1,)]), ("40001", [(0,)])]
+
+
+def test_client_gets_no_response_to_a_rollback_during_its_deferred_begin(cluster, connect):
+    connection = connect()
+    assert run_during_rule_change(cluster, connection, "BEGIN") == "BEGIN"
+    connection.pgconn.send_query(b"SELECT 1")
+    results = iter(connection.pgconn.get_result, None)
+    assert [each.error_field(DiagnosticField.SQLSTATE) for each in results] == [b"40001"]
+    assert [get_result(connection, sql) for sql in ("ROLLBACK", "SELECT 2")] == ["ROLLBACK", [(2,)]]

@@ -103,7 +103,7 @@ class Transaction:
         self.locks.release_locks()
         if self._channel.is_relaying and not self._channel.is_cleaning_up:
             self._backend.cancel_request()
-        elif self._channel.is_idle:
+        elif self._channel.is_idle and not self._backend.is_running:  # A deferred BEGIN holds no lock.
             self._start_rollback()
         self._channel.client.listener.loop.call_soon(self._channel.handle_event)  # The caller may be a lane.
 
