@@ -39,3 +39,5 @@ The product takes 16.3 ms, against 20.1 in the last table, on other processors. 
 which each peer compares its copies in the background. That explains the PostgreSQL time at idle dispatchers.
 
 The busiest main thread is still `fleet_1`'s. Of the 24 million frames of all loads, 5.8 million were pushed floors, and 1.0 million requests for floors.
+
+The second set asks the same of the later commits, on machines that are first screened for stolen time under the skeleton's load.
