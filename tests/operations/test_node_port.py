@@ -84,6 +84,10 @@ def test_fuzzed_frames_yield_messages_or_a_violation(payload_type):
 def cluster(start_module_alliance):
     """The tests connect as the stopped peer c, while a and b write."""
     alliance = create_item_alliance("ab").add_peer("c", "CREATE TABLE note (id INTEGER PRIMARY KEY)")
+    for index in range(len(GROUP_MESSAGE_TYPES)):  # The log has only ten equal warnings per minute.
+        for peer in "ab":
+            alliance.schemas[peer] += f"CREATE TABLE item{index} (id INTEGER PRIMARY KEY, value BIGINT);"
+        alliance.add_group(f"ab{index}", dict.fromkeys("ab", f"SELECT id, value FROM item{index}"))
     cluster = start_module_alliance(alliance, deployed=True)
     cluster.stop_node("c")
     return cluster
@@ -117,8 +121,9 @@ def encode_stream(message):
 
 @pytest.mark.parametrize("message_type", GROUP_MESSAGE_TYPES)
 def test_message_about_another_group_closes_only_its_connection(cluster, message_type):
-    message = structs.replace(generate_value(message_type, random.Random(1)), group="ab")
-    assert send_until_closed(cluster, "a", encode_stream(message)) == "c and a do not share group 'ab'"
+    group = f"ab{GROUP_MESSAGE_TYPES.index(message_type)}"
+    message = structs.replace(generate_value(message_type, random.Random(1)), group=group)
+    assert send_until_closed(cluster, "a", encode_stream(message)) == f"c and a do not share group {group!r}"
 
 
 def test_unanimous_switch_of_another_group_closes_only_its_connection(cluster):

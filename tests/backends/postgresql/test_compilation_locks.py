@@ -45,3 +45,21 @@ def test_compilation_waits_for_a_lock(postgresql_url, connect_directly, monkeypa
         member.commit_statements("INSERT INTO city_ride VALUES (1, 50)")
         timeouts_sql = "SELECT current_setting('lock_timeout'), current_setting('statement_timeout')"
         assert member.database.trial_connection.fetch_rows(timeouts_sql) == [("3ms", "5s")]
+
+
+@pytest.mark.parametrize("member_shares", [(), (SHARE,)])
+def test_opening_runs_no_statement_with_the_lock_timeout_of_a_trial(
+    postgresql_url, monkeypatch, member_shares
+):
+    """Autovacuum can lock a catalog for longer, and a failure to reopen the database stops the peer."""
+    acquire_runner, timeouts = pool.RunnerPool.acquire_runner, set()
+
+    def acquire_and_record(*arguments, **options):
+        runner = acquire_runner(*arguments, **options)
+        timeouts.update(runner.connection.fetch_rows("SELECT current_setting('lock_timeout')"))
+        return runner
+
+    monkeypatch.setattr(pool.RunnerPool, "acquire_runner", acquire_and_record)
+    Member(postgresql_url, SCHEMA, *member_shares).close()
+
+    assert timeouts == {("0",)}

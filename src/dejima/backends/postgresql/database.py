@@ -117,7 +117,10 @@ class PostgresqlDatabase(Adapter):
             config.name, self.backend, self.pool, self._runner, self._executor, self._predictor, schema.tables
         )
         self.row_cache = self.requests.copies.cache
-        self.sessions = SessionDatabase(config, self, self.backend, self.pool, schema, self._run_in_session)
+        with self.pool.disable_timeouts():
+            self.sessions = SessionDatabase(
+                config, self, self.backend, self.pool, schema, self._run_in_session
+            )
         self.session_host: SessionHost = self.sessions
         self.on_trials_blocked: Callable[[], None] = lambda: self.session_host.abort_waiting_writers()
         """A server lock has made a trial fail, and a session may hold it."""

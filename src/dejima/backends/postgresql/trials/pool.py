@@ -88,11 +88,10 @@ class RunnerPool:
 
     @contextmanager
     def disable_timeouts(self) -> Iterator[None]:
-        """Let the compilation of the shares wait for locks. Unlike a trial, nothing repeats it.
-
-        The pool must have no runner yet.
-        """
+        """Let the opening of the database wait for locks. Unlike a trial, nothing repeats it."""
         self._has_timeouts = False
+        for runner in self.runners:
+            runner.connection.change_settings(_DISABLED_TIMEOUTS)
         yield
         self._has_timeouts, settings = True, build_trial_settings()
         for runner in self.runners:
