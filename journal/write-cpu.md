@@ -66,6 +66,9 @@ b4dd146 against 5793474e, which also has the shorter path of the SQL port and al
 
 The interrupted runs of b4dd146 may have left nodes running during the later ones. Only the goal for the default `chain` is met.
 
+`minimal` on SQLite has only one usable comparison, with 73 peers at 1,500/s on 16 Xeon cores and a sampler in every node. Its standard p50/p99 was 22/67 ms, against the skeleton's
+6/40 with `apply_sync=together` and 4/18 without. That is 1.7x and 3.7x, and the goal is 1.3x. In three pairs on 32 cores, about half of the CPU time was stolen, and both were overloaded.
+
 ## PostgreSQL at idle dispatchers
 
 At full size, the servers of three nearly idle dispatchers used 0.6 to 0.8 cores ([time-table-workers.md](time-table-workers.md)). The guess was autovacuum. At `--scale 0.05`, no query of
