@@ -47,13 +47,16 @@ One file per design decision: the problem, each option with its numbers, and the
 - [The pause of a migration](migration-pause.md)
 - [Model checking the protocol as built](model-checking.md)
 - [The process layout of a busy peer](multi-core-layouts.md)
+- [A MySQL back end with one writer connection](mysql-back-end.md)
 - [Native sessions on PostgreSQL](native-sessions.md)
 - [An alliance written from the manual](new-user-alliance.md)
 - [Notifications of a trial](notifications.md)
 - [Ordered claims in one trial](ordered-claims.md)
 - [Which timestamp to propose](ordering-waits.md)
+- [What a write costs at its origin](origin-costs.md)
 - [Changes that bypass the guards](outside-changes.md)
 - [The package layout](package-layout.md)
+- [The type of an untyped parameter in a lock](parameter-types.md)
 - [Showing what a write waits for](phase-tracing.md)
 - [Pipelining without a dependency in the commit protocol](pipelining.md)
 - [The join order of apply on PostgreSQL](postgresql-apply-plan.md)
@@ -73,9 +76,12 @@ One file per design decision: the problem, each option with its numbers, and the
 - [The wait for the timestamp order](pushed-floors.md)
 - [Batches at the owner of a contended range](range-batches.md)
 - [Range locks](range-locks.md)
+- [An independent check of receipts](receipts-check.md)
+- [Receipts](receipts.md)
 - [A switch is an ordinary attempt](reconfiguration.md)
 - [Hot rows after an outage](recovery-after-an-outage.md)
 - [Rows that reference each other](reference-cycles.md)
+- [The losses, wrong answers and leaks that remain](remaining-issues.md)
 - [Repairing rows before a group starts](repair-before-start.md)
 - [How a replay finds its rows](replay-addressing.md)
 - [Reservations: `FOR UPDATE` across members](reservations.md)
@@ -89,6 +95,8 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Scaling to 1,000 machines](scaling-machines.md)
 - [What the simulator found](simulation-findings.md)
 - [Timestamp agreement or one replicated log](single-log.md)
+- [Slots by load, and what limits one dispatcher](slots-by-load.md)
+- [A member that loses part of its CPU time](slow-members.md)
 - [What makes an event-loop pass slow](slow-passes.md)
 - [One SQL front end](sql-front-end.md)
 - [The SQL port's path at a PostgreSQL member](sql-port-path.md)
@@ -99,10 +107,14 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Interactive transactions on SQLite's only writer](sqlite-sessions.md)
 - [Comparing timestamps and decimals on SQLite](sqlite-value-comparisons.md)
 - [Standbys](standbys.md)
+- [Standing consent](standing-consent.md)
+- [Reusing the steps of an aborted range batch](step-cache.md)
 - [One round trip per trial](step-plans.md)
 - [Suspension and catch-up](suspension.md)
 - [Where the time goes at b4dd146](time-table-b4dd146.md)
 - [Where the time goes with batched claims and compiled plans](time-table-batches.md)
+- [Where the time goes with 1,049 members](time-table-members.md)
+- [Where the time goes after the cuts per write](time-table-tails.md)
 - [Where the time goes with workers that evaluate attempts](time-table-workers.md)
 - [Timelines](timelines.md)
 - [Trials in worker processes](trial-worker.md)
@@ -110,8 +122,10 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Verifying copies while writes continue](verify-at-one-timestamp.md)
 - [Views whose cost grew with the table](view-maintenance.md)
 - [Who vouches for a starting peer](vouching.md)
+- [A group of 1,032 members](wide-groups.md)
 - [When a witness is ready](witness-readiness.md)
 - [One pool of workers, and their connections to other nodes](worker-pool.md)
 - [Checking workers before and after they were built](worker-verification.md)
+- [What a write's CPU time consists of, and what could be removed](write-cpu.md)
 - [Who was slow](write-timelines.md)
 - [Writers of a shared table](writers.md)

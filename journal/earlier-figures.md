@@ -239,3 +239,16 @@ member nor read a tariff that is being changed. The goal is a p50 within 1.25x, 
 | The airport pauses for 30 s | 080240d | Standard writes take 177/357, and none is refused | 199, 191 |
 | A dispatcher pauses for 30 s | 068f4cf | 3% of the writes that avoid it fail | 92, infinite. The goal of 1.5x is missed. |
 | The primary of a dispatcher with two standbys pauses (not verified) | 068f4cf | No write fails. The slowest takes 2.6 s with its retries. | 164, 133 |
+
+## History checks
+
+The history checker found no violation in these runs of the whole `gimlet` alliance:
+
+| Commit | Machines | Writes/s | Faults | Commits checked |
+|---|---|---|---|---|
+| 734316e | 1 | 3,000 | 67 random ones | 522,176 |
+| 8f079e3 | 10 | 3,000 | 222 random ones | 731,481 |
+| 10fc982 | 10 | 3,000 | Power loss at single machines and at all, two-way and one-way partitions, clock jumps of +1 hour and -90 s, a full disk, a replaced machine | 865,718 |
+| c46e395 | 76 | 1,000 | Power loss at single nodes and at all machines, two-way and one-way partitions, a replaced machine | 584,594 |
+
+On single machines with 25% to 45% steal time, three runs of 8f079e3 reached no verdict: the load did not recover within 60 s of a fault.

@@ -32,6 +32,11 @@ def add_usage(report: Report, recordings: Iterable[list[HostUsage]]) -> None:
     )
     for samples in recordings:
         first, last = (_find_nearest(samples, start_time + offset) for offset in (0, duration_seconds))
+        if first == last and samples[0].unix_time - duration_seconds < start_time < samples[-1].unix_time:
+            first, last = (
+                max(first - 1, 0),
+                min(last + 1, len(samples) - 1),
+            )  # The load is between two samples.
         if first == last:
             continue
         hosts[samples[0].host] = samples = samples[first : last + 1]
