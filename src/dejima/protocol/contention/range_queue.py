@@ -13,7 +13,7 @@ from collections import deque
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import chain, takewhile
+from itertools import chain, dropwhile, takewhile
 from random import Random
 
 from dejima.engine.amendments.versions import EARLY_ROUND
@@ -43,7 +43,7 @@ from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.retries import BATCH_DEPENDENT_CODES
 
 MAX_BATCH_SIZE = 128
-"""A slow member delays a batch whatever its size. A larger one's trial would approach `STALL_TICKS`."""
+"""A slow member delays a batch whatever its size. But each claim must skip the rows of the open batches."""
 _MAX_COLLECTING_COUNT = 2
 _LARGE_BATCH_SIZE = 32
 """One more batch may collect votes at this size. A smaller one would only wait for the others' proposals."""
@@ -51,6 +51,9 @@ _MIN_OVERLOAD_COUNT = 96
 """A shorter queue is late because a member is slow, and empties with the next batch."""
 _DRAIN_FACTOR = 3
 """A queue is no overload if as many writes have committed in this multiple of `max_queue_delay_ms`."""
+_CHANGE_INTERVAL_FACTOR = 4
+"""After a batch has withheld a change, claims have the range to themselves for this multiple of that time."""
+_MAX_CHANGE_INTERVAL_SECONDS = 0.4
 _BATCH_INTERVAL_SECONDS = 0.008
 """While a batch collects votes. Each batch is proposed a round of the witnesses after the one before it."""
 _MAX_SUBSTITUTION_COUNT = 4
@@ -141,6 +144,8 @@ class RangeQueue(BatchPolicy):
         self.batches: dict[CoordinatorState, dict[int, _Write]] = {}
         """The undecided ones in execution order, each with its writes by step index."""
         self._next_start_time = 0.0
+        self._next_change_time: float | None = None
+        """Once a batch has withheld a change, when the writes other than claims get their next batch."""
         self._recent_commits: deque[tuple[float, int]] = deque()
         """The time and the step count of each."""
         self._report_tick = scheduler.clock.tick
@@ -152,6 +157,8 @@ class RangeQueue(BatchPolicy):
         phases = [attempt.phase for attempt in self.batches]
         if CoordinatorPhase.PRIVATE in phases or not scheduler.ranges.may_start_trial(self._range):
             return math.inf
+        if any(map(_is_withholding, self.batches)):
+            return math.inf  # Even in a stall, a trial could not follow it and would run again.
         if collecting_count := phases.count(CoordinatorPhase.COLLECTING):
             is_large = len(self.waiting) >= _LARGE_BATCH_SIZE
             if collecting_count >= _MAX_COLLECTING_COUNT + is_large:
@@ -161,6 +168,8 @@ class RangeQueue(BatchPolicy):
         if writes := self._take_writes():
             self._next_start_time = now + _BATCH_INTERVAL_SECONDS
             self._start_attempt(writes)
+        elif self.waiting and self._next_change_time is not None:
+            return max(self._next_change_time, now + _BATCH_INTERVAL_SECONDS)
         return math.inf
 
     def handle_tick(self) -> None:
@@ -203,6 +212,10 @@ class RangeQueue(BatchPolicy):
 
         Its refusals are then provisional. They only select the probes, whose refusals a commit makes final.
         """
+        if _is_withholding(attempt):
+            now = self._scheduler.clock.now
+            interval_seconds = _CHANGE_INTERVAL_FACTOR * (now - attempt.participation.start_time)
+            self._next_change_time = now + min(interval_seconds, _MAX_CHANGE_INTERVAL_SECONDS)
         if set(attempt.non_yes_votes.values()) != {VoteType.NO}:
             return None
         writes, labels = self.batches[attempt], self._scheduler.roster.group_labels
@@ -314,6 +327,8 @@ class RangeQueue(BatchPolicy):
                 writes.append(write)
         if writes:
             return self._add_substitutes(deque(writes))
+        if self._next_change_time is not None:
+            return self._take_claims_or_changes(self._next_change_time)
         while waiting and len(writes) < MAX_BATCH_SIZE and not waiting[0].refused_number:
             if writes and writes[0].cache_entry.cached and writes[-1].is_claim and not waiting[0].is_claim:
                 break  # The claims of an aborted batch would take other rows.
@@ -322,6 +337,27 @@ class RangeQueue(BatchPolicy):
         # The claims then take the rows that the others return, which later batches need not replay. A change
         # that is withheld behind such a claim would also leave the batch unsettled.
         return sorted(writes, key=lambda write: write.is_claim)
+
+    def _take_claims_or_changes(self, change_time: float) -> list[_Write]:
+        """No batch can follow one that withholds a change until all its members have voted.
+
+        So the changes gather in rare batches, whose few claims seldom cause a retry.
+        """
+        writes = list(filter(_Write.is_open, takewhile(lambda each: not each.refused_number, self.waiting)))
+        claims = [write for write in writes if write.is_claim]
+        changes = [write for write in writes if not write.is_claim]
+        is_due = bool(changes) and (self._scheduler.clock.now >= change_time or not (claims or self.batches))
+        # The writes of aborted batches keep their order, and so their rows.
+        aborted = list(dropwhile(lambda each: not each.cache_entry.cached, reversed(writes)))[::-1]
+        if aborted and (is_due or not all(write.is_claim for write in aborted)):
+            selected = list(takewhile(lambda each: each.is_claim == aborted[0].is_claim, aborted))
+        else:
+            selected = changes if is_due else claims
+        if selected and not selected[0].is_claim:  # Later batches would have to replay the returned rows.
+            selected = selected[: MAX_BATCH_SIZE // 2] + claims[: len(selected)]
+        taken = dict.fromkeys(selected[:MAX_BATCH_SIZE])
+        self.waiting = deque(write for write in self.waiting if write not in taken and write.is_open())
+        return list(taken)
 
     def _add_substitutes(self, retried: deque[_Write]) -> list[_Write]:
         """Put a waiting claim, or else the last retried one, behind each new probe."""
@@ -399,6 +435,11 @@ class RangeQueue(BatchPolicy):
                 self._scheduler.outbox.send(
                     origin, Finished(number, complete_steps, attempt.select_replies(complete_steps))
                 )
+
+
+def _is_withholding(attempt: CoordinatorState) -> bool:
+    execution = attempt.participation.execution
+    return execution is not None and execution.vote_type is VoteType.WAITING
 
 
 def _may_substitute(write: _Write) -> bool:
