@@ -40,7 +40,27 @@ The second form depends on the optimizer too, and any client could set the varia
 - Spaces around a parameter seemed harmless. They turned `1--:x` into a comment.
 - One difference that the generator reported was the reference's fault. If a table has a `BEFORE UPDATE` trigger but no `BEFORE INSERT` trigger, MySQL 8.4.2
   repeats an update's "cannot be null" error in later inserts. Every managed table has both.
+- Recursive queries seemed to need no setting. After 1,000 iterations MariaDB returns a partial result with a warning.
 - PyMySQL builds a TLS context for each connection, in 100 ms, unless `ssl_disabled` is set.
+
+## Speed
+
+The target for the `production` fleets' writes is a p99 within 1.5 times that on PostgreSQL. With the command of the manual, at bf2cb82d and alternately:
+
+| Fleets | p50 in ms | p99 in ms |
+|---|---|---|
+| MariaDB | 13.0, 13.1, 12.1 | 38.8, 41.3, 31.1 |
+| PostgreSQL | 11.0, 10.8 | 30.9, 31.7 |
+
+The two pairs give 1.26 and 1.30. Another program saturated the cores in the third PostgreSQL run. On cores that were 97% busy in both runs, two pairs
+gave 1.2 and 3.0. A booking takes four or five round trips at a fleet, where PostgreSQL takes one, and a trial waits for an apply's sync.
+
+| Change | Result |
+|---|---|
+| PostgreSQL's filter of idempotency keys, now in the engine | Kept: one round trip and one statement less per write at its origin |
+| Fewer statements per request | Not done: each costs about 30 µs |
+| A cheaper comparison of definitions | Not done: it takes 3.4 ms of the server's CPU per second for ten tables |
+| A second connection for applies, and putbacks of many rows in one statement | Open. `bench large` needs both. |
 
 ## Runs on MySQL 8.4.2
 
