@@ -7,12 +7,14 @@ from collections import Counter
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
-from dejima.config.model import Group, RejectRule, Settings, Share
+from dejima.config.model import ColumnType, Group, RejectRule, Settings, Share, SharedTable
 from dejima.engine.jobs import RunTrials
 from dejima.model.transactions import Refusal, Status
 from dejima.protocol.consensus.witness_messages import Accept
-from dejima.protocol.messages import Confirm, Decision, Delta, Finished, Vote, VoteType
+from dejima.protocol.membership.plan import Files
+from dejima.protocol.messages import Confirm, Decision, Delta, Finished, GroupOffer, Vote, VoteType
 from dejima.verification.simulation.network import Conditions
 from tests.protocol import scenarios
 from tests.protocol.batch_runs import run_batch_seed
@@ -461,3 +463,32 @@ def test_random_batches_under_faults_equal_serial_execution(first_seed):
 
     assert counts["range_batches"] > 0
     assert counts["faults_during_batches"] > 0
+
+
+def test_batch_without_locks_does_not_outlast_the_definition_of_its_group():
+    scenario = create_scenario()
+    offers = scenario.hold_messages(GroupOffer)
+    for name in "ad":
+        alliance, config = scenario.nodes[name].database.storage.files
+        table = SharedTable(("id",), dict.fromkeys(("id", "extra", "zone", "value"), ColumnType.INTEGER))
+        shares = tuple(
+            replace(each, view=each.view.replace("id, ", "id, 0 AS extra, ")) if each.group == "a" else each
+            for each in config.shares
+        )
+        groups = alliance.groups | {"a": replace(alliance.groups["a"], tables={"entry": table})}
+        scenario.nodes[name].install_files(
+            Files(replace(alliance, groups=groups), replace(config, shares=shares))
+        )
+    scenario.run_for(0.5)
+    bookings = book_rides(scenario, range(0, 60, 3))
+    scenario.wait_until(lambda: scenario.get_counter("range_batches"))
+    deliveries = scenario.hold_results("d", RunTrials, 1)
+    scenario.wait_until(lambda: deliveries)
+    scenario.release_messages(offers)
+    records = scenario.nodes["d"].node.reconfiguration.records
+    scenario.wait_until(lambda: records["a"].definition.tables["entry"] == table)
+
+    deliveries[0]()
+
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+    check_assignments(scenario, bookings)

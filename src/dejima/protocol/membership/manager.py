@@ -14,6 +14,7 @@ from dejima.model.transactions import Refusal
 from dejima.protocol import messages
 from dejima.protocol.attempts.coordinator import Coordinator
 from dejima.protocol.attempts.participant import Participant
+from dejima.protocol.attempts.participant_state import Failure
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.consensus import Consensus
@@ -446,15 +447,21 @@ class Reconfiguration:
             groups.set_record(record)
             if commit.migration:
                 continue
-            for participation in list(self._attempts.participations.values()):
-                # Its delta is of the old definition, so its sender dropped it before the switch.
-                is_outdated = name in participation.cascade.checksums and previous != groups.states.get(name)
-                if is_outdated and not participation.is_decided:
-                    self._attempts.discard_attempt(participation)
+            if previous != groups.states.get(name):
+                self._end_outdated_attempts(name)
             yield from self._installer.reinstall_files()
             self._source.end_sessions(name)
             self._negotiator.finish_proposal(name)
             groups.notify_listeners()
+
+    def _end_outdated_attempts(self, name: str) -> None:
+        """End the attempts with an input of the old definition of group `name`. Its sender has dropped it."""
+        for participation in list(self._attempts.participations.values()):
+            cascade = participation.cascade
+            if name in cascade.checksums and not participation.is_decided:
+                self._attempts.discard_attempt(participation)
+            elif any(group == name for group, _ in cascade.transferred_changes.values()):
+                self._attempts.fail_attempt(participation, Failure())
 
     def find_view(self, sender: str, request: CopyRequest | SummaryRequest) -> str | None:
         """Return the name under which the database has the requested views, if `sender` may see them."""
