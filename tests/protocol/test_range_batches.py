@@ -135,34 +135,6 @@ def test_rejected_claim_leaves_the_vehicles_of_the_others_unchanged():
     check_assignments(scenario, bookings)
 
 
-def test_refused_batch_is_retried_before_its_origins_and_predecessors_have_voted():
-    scenario = create_scenario("new.value = 10")
-    bookings = book_rides(scenario, range(FIRST_QUEUED_RIDE))
-    held_votes = scenario.hold_messages(Vote, sender="c")
-    bookings += book_rides(scenario, range(FIRST_QUEUED_RIDE, 24))
-    scenario.run_for(0.05)
-
-    assert scenario.get_counter("refused_range_batches") == 1
-    assert {each.status for each in bookings[FIRST_QUEUED_RIDE:]} == {Status.PENDING}
-    scenario.release_messages(held_votes)
-    statuses = list(map(scenario.wait_for_status, bookings))
-    assert statuses == [Status.REJECTED if ride == 10 else Status.COMMITTED for ride in range(24)]
-    check_assignments(scenario, bookings)
-
-
-def test_backlog_behind_a_slow_origin_runs_in_one_batch():
-    scenario = create_scenario()
-    held_votes = scenario.hold_messages(Vote, sender="c")
-    bookings = book_rides(scenario, range(150))
-    scenario.run_for(0.05)
-    batch_count = scenario.get_counter("range_batches")
-    scenario.release_messages(held_votes)
-
-    statuses = Counter(map(scenario.wait_for_status, bookings))
-    assert statuses == {Status.COMMITTED: 100, Status.REJECTED: 50}
-    assert scenario.get_counter("range_batches") == batch_count + 1
-
-
 def test_claim_is_not_rejected_for_the_vehicle_of_an_aborted_batch():
     """Ride 5 would get vehicle 5 only after ride 4, which no fleet accepts."""
     scenario = create_scenario("new.value = 4 OR (new.value = 5 AND new.id = 5)")

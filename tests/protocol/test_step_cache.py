@@ -37,16 +37,10 @@ def run_bookings(scenario, worker_count, ride_count):
 
 @with_and_without_workers
 def test_retry_after_a_rejection_reuses_the_other_steps(worker_count):
-    """The refusal is late, so that the batch has a successor."""
     scenario = create_scenario("new.value = 20")
-    scenario.add_workers(worker_count)
-    held_votes = scenario.hold_messages(Vote, sender="g", vote_type=VoteType.NO)
-    bookings = book_rides(scenario, range(60))
-    scenario.run_for(0.02)
 
-    scenario.release_messages(held_votes)
+    bookings = run_bookings(scenario, worker_count, 60)
 
-    assert Counter(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED: 59, Status.REJECTED: 1}
     assert scenario.get_counter("refused_range_batches") == 1
     assert scenario.get_counter("reused_steps") >= 20
     assert scenario.get_counter("stale_trials") == 0

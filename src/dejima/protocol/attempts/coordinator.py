@@ -434,8 +434,6 @@ class Coordinator:
         if attempt.is_wounded and attempt.is_blocked():
             self._outbox.counters["wounded_attempts"] += 1
             self.abort_attempt(attempt, Conflict())
-        elif attempt.non_yes_votes and (reason := attempt.policy.check_dissent(attempt)):
-            self.abort_attempt(attempt, reason)
         elif (
             attempt.unbalanced_groups
             or self._roster.name not in attempt.votes

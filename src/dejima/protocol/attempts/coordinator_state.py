@@ -80,10 +80,6 @@ class BatchPolicy(Protocol):
         """Return a reason to abort before any other peer learns of `attempt`."""
         return None
 
-    def check_dissent(self, attempt: "CoordinatorState") -> AbortReason | None:
-        """Return a reason to abort although the votes, of which one is not yes, may still change."""
-        return None
-
     def handle_local_commit(self, attempt: "CoordinatorState") -> None:
         """The attempt changed no shared table."""
         return

@@ -13,7 +13,7 @@ from collections import deque
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import chain, dropwhile, takewhile
+from itertools import chain, takewhile
 from random import Random
 
 from dejima.engine.amendments.versions import EARLY_ROUND
@@ -36,27 +36,20 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.contention.ranges import STALL_TICKS, ClaimedRange, ClaimedRanges
 from dejima.protocol.membership.roster import Roster
-from dejima.protocol.messages import Batch, Delta, Finished, Progress, VoteType
+from dejima.protocol.messages import Batch, Delta, Finished, Progress
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.refusals import RULE_CODES, create_transfer_refusal
+from dejima.protocol.refusals import create_transfer_refusal
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.retries import BATCH_DEPENDENT_CODES
 
-MAX_BATCH_SIZE = 128
-"""A slow member delays a batch whatever its size. But each claim must skip the rows of the open batches."""
+MAX_BATCH_SIZE = 32
 _MAX_COLLECTING_COUNT = 2
-_LARGE_BATCH_SIZE = 32
-"""One more batch may collect votes at this size. A smaller one would only wait for the others' proposals."""
-_MIN_OVERLOAD_COUNT = 96
-"""A shorter queue is late because a member is slow, and empties with the next batch."""
-_DRAIN_FACTOR = 3
-"""A queue is no overload if as many writes have committed in this multiple of `max_queue_delay_ms`."""
-_CHANGE_INTERVAL_FACTOR = 4
-"""After a batch has withheld a change, claims have the range to themselves for this multiple of that time."""
-_MAX_CHANGE_INTERVAL_SECONDS = 0.4
+"""One more may start if it is full. A smaller one would only wait for the proposals of the others."""
+_MIN_OVERLOAD_COUNT = 3 * MAX_BATCH_SIZE
+"""A shorter queue is late because a member is slow, and empties with the next batches."""
 _BATCH_INTERVAL_SECONDS = 0.008
 """While a batch collects votes. Each batch is proposed a round of the witnesses after the one before it."""
-_MAX_SUBSTITUTION_COUNT = 4
+_MAX_SUBSTITUTION_COUNT = 2
 """After this many refused batches in a row, all steps behind the first refused one become probes."""
 _MAX_ABORT_COUNT = 4
 """A write whose batches abort this often for other reasons than a refusal returns to its origin."""
@@ -73,12 +66,8 @@ class _Write:
     """Otherwise it changes the rows at the head of the range, as a cancellation does."""
     is_probe: bool = False
     needs_substitute: bool = False
-    refused_number: int = 0
-    """Until its retry starts, the number of its batch that a refusal has aborted."""
-    refused_batch_count: int = 0
-    """Since one of its batches last committed."""
-    was_probe: bool = False
-    """All members have accepted it as a probe, so its refusal may have been provisional."""
+    is_retried: bool = False
+    """A refusal has aborted its batch, in which it had the same position."""
     abort_count: int = 0
     cache_entry: StepCacheEntry = field(default_factory=StepCacheEntry)
 
@@ -144,10 +133,8 @@ class RangeQueue(BatchPolicy):
         self.batches: dict[CoordinatorState, dict[int, _Write]] = {}
         """The undecided ones in execution order, each with its writes by step index."""
         self._next_start_time = 0.0
-        self._next_change_time: float | None = None
-        """Once a batch has withheld a change, when the writes other than claims get their next batch."""
-        self._recent_commits: deque[tuple[float, int]] = deque()
-        """The time and the step count of each."""
+        self._refused_batch_count = 0
+        """Since the last proposal."""
         self._report_tick = scheduler.clock.tick
         """When the last batch committed, or the origins were last told that none does."""
 
@@ -157,24 +144,27 @@ class RangeQueue(BatchPolicy):
         phases = [attempt.phase for attempt in self.batches]
         if CoordinatorPhase.PRIVATE in phases or not scheduler.ranges.may_start_trial(self._range):
             return math.inf
-        if any(map(_is_withholding, self.batches)):
-            return math.inf  # Even in a stall, a trial could not follow it and would run again.
         if collecting_count := phases.count(CoordinatorPhase.COLLECTING):
-            is_large = len(self.waiting) >= _LARGE_BATCH_SIZE
-            if collecting_count >= _MAX_COLLECTING_COUNT + is_large:
+            is_full = len(self.waiting) >= MAX_BATCH_SIZE
+            if collecting_count >= _MAX_COLLECTING_COUNT + is_full:
                 return math.inf
-            if now < self._next_start_time and not is_large:
+            if now < self._next_start_time and not is_full:
                 return self._next_start_time
         if writes := self._take_writes():
             self._next_start_time = now + _BATCH_INTERVAL_SECONDS
             self._start_attempt(writes)
-        elif self.waiting and self._next_change_time is not None:
-            return max(self._next_change_time, now + _BATCH_INTERVAL_SECONDS)
         return math.inf
 
     def handle_tick(self) -> None:
         scheduler, clock = self._scheduler, self._scheduler.clock
-        self._refuse_late_writes()
+        limit_ms = scheduler.roster.alliance.settings.max_queue_delay_ms
+        late_time = clock.now - limit_ms / 1000
+        while len(self.waiting) > _MIN_OVERLOAD_COUNT and not self.waiting[0].is_retried:
+            if max(self.waiting[0].ticket.start_time, clock.get_backlog_end_time()) >= late_time:
+                break
+            message = f"the write could not start within max_queue_delay_ms={limit_ms}"
+            refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, scheduler.roster.name)
+            scheduler.refuse_write(self.waiting.popleft(), refusal)
         if clock.tick - self._report_tick >= STALL_TICKS + clock.slack_ticks:
             self._report_tick = clock.tick
             for write in chain(self.waiting, *(writes.values() for writes in self.batches.values())):
@@ -190,50 +180,8 @@ class RangeQueue(BatchPolicy):
             ):
                 return scheduler.coordinator.abort_attempt(attempt, Interrupted())
 
-    def _refuse_late_writes(self) -> None:
-        """Refuse the oldest writes without a trial, while the backlog exceeds the recent commits."""
-        scheduler, clock, commits = self._scheduler, self._scheduler.clock, self._recent_commits
-        limit_ms = scheduler.roster.alliance.settings.max_queue_delay_ms
-        while commits and commits[0][0] < clock.now - _DRAIN_FACTOR * limit_ms / 1000:
-            commits.popleft()
-        excess_count = len(self.waiting) - max(_MIN_OVERLOAD_COUNT, sum(count for _, count in commits))
-        late_time = clock.now - limit_ms / 1000
-        if excess_count <= 0 or clock.get_backlog_end_time() >= late_time:
-            return
-        message = f"the write could not start within max_queue_delay_ms={limit_ms}"
-        refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, scheduler.roster.name)
-        new_writes = (each for each in self.waiting if not (each.refused_number or each.cache_entry.cached))
-        for write in [each for each in new_writes if each.ticket.start_time < late_time][:excess_count]:
-            self.waiting.remove(write)
-            scheduler.refuse_write(write, refusal)
-
-    def check_dissent(self, attempt: CoordinatorState) -> AbortReason | None:
-        """Retry a refused batch without awaiting its origins and its predecessors.
-
-        Its refusals are then provisional. They only select the probes, whose refusals a commit makes final.
-        """
-        if _is_withholding(attempt):
-            now = self._scheduler.clock.now
-            interval_seconds = _CHANGE_INTERVAL_FACTOR * (now - attempt.participation.start_time)
-            self._next_change_time = now + min(interval_seconds, _MAX_CHANGE_INTERVAL_SECONDS)
-        if set(attempt.non_yes_votes.values()) != {VoteType.NO}:
-            return None
-        writes, labels = self.batches[attempt], self._scheduler.roster.group_labels
-        if attempt.unbalanced_groups.keys() - {labels[write.delta.group] for write in writes.values()}:
-            return None
-        refusals = attempt.collect_refusals()
-        refused = {
-            index: write
-            for index, write in writes.items()
-            if index in refusals
-            and not write.is_probe
-            and attempt.participation.cascade.is_step_shared(index)
-        }
-        if not refused or any(write.was_probe for write in refused.values()):
-            return None
-        if any(refusals[index].code not in RULE_CODES for index in refused):
-            return None
-        return StepsRefused({index: refusals[index] for index in refused})
+    def handle_proposal(self, attempt: CoordinatorState) -> None:
+        self._refused_batch_count = 0
 
     def handle_local_commit(self, attempt: CoordinatorState) -> None:
         """This peer has refused every step."""
@@ -246,7 +194,6 @@ class RangeQueue(BatchPolicy):
         scheduler, participation = self._scheduler, attempt.participation
         number, refusals = participation.header.number, attempt.collect_refusals()
         self._report_tick = scheduler.clock.tick
-        self._recent_commits.append((scheduler.clock.now, len(self.batches[attempt])))
         steps_by_origin: dict[str, list[int]] = {}
         for index, write in reversed(self.batches.pop(attempt).items()):
             if (refusal := refusals.get(index)) is not None:
@@ -257,7 +204,7 @@ class RangeQueue(BatchPolicy):
                     number, (scheduler.roster.name, refusal.peer), refuse_write
                 )
             elif write.is_probe:
-                write.is_probe, write.was_probe, write.refused_batch_count = False, True, 0
+                write.is_probe = False
                 self.waiting.appendleft(write)
             else:
                 steps_by_origin.setdefault(write.delta.header.coordinator, []).append(index)
@@ -302,13 +249,14 @@ class RangeQueue(BatchPolicy):
     def _select_probes(
         self, writes: dict[int, _Write], refusals: dict[int, Refusal], batch: ParticipantState
     ) -> None:
-        refused_batch_count = max((write.refused_batch_count for write in writes.values()), default=0)
-        may_substitute = refused_batch_count < _MAX_SUBSTITUTION_COUNT
+        may_substitute = self._refused_batch_count < _MAX_SUBSTITUTION_COUNT
+        self._refused_batch_count += 1
         self._scheduler.outbox.counters["refused_range_batches"] += 1
         is_past_refusal = False
+        for write in self.waiting:
+            write.is_retried = False
         for index, write in writes.items():
-            refusal, write.refused_number = refusals.get(index), batch.header.number
-            write.refused_batch_count += 1
+            refusal, write.is_retried = refusals.get(index), True
             if refusal is not None and refusal.code in BATCH_DEPENDENT_CODES:
                 self._scheduler.refuse_write(write)
             elif refusal is not None and not write.is_probe and batch.cascade.is_step_shared(index):
@@ -320,16 +268,12 @@ class RangeQueue(BatchPolicy):
     def _take_writes(self) -> list[_Write]:
         waiting = self.waiting
         writes: list[_Write] = []
-        while waiting and (waiting[0].refused_number or not waiting[0].is_open()):
-            if writes and waiting[0].refused_number not in (0, writes[0].refused_number):
-                break
+        while waiting and (waiting[0].is_retried or not waiting[0].is_open()):
             if (write := waiting.popleft()).is_open():
                 writes.append(write)
         if writes:
             return self._add_substitutes(deque(writes))
-        if self._next_change_time is not None:
-            return self._take_claims_or_changes(self._next_change_time)
-        while waiting and len(writes) < MAX_BATCH_SIZE and not waiting[0].refused_number:
+        while waiting and len(writes) < MAX_BATCH_SIZE and not waiting[0].is_retried:
             if writes and writes[0].cache_entry.cached and writes[-1].is_claim and not waiting[0].is_claim:
                 break  # The claims of an aborted batch would take other rows.
             if (write := waiting.popleft()).is_open():
@@ -338,33 +282,12 @@ class RangeQueue(BatchPolicy):
         # that is withheld behind such a claim would also leave the batch unsettled.
         return sorted(writes, key=lambda write: write.is_claim)
 
-    def _take_claims_or_changes(self, change_time: float) -> list[_Write]:
-        """No batch can follow one that withholds a change until all its members have voted.
-
-        So the changes gather in rare batches, whose few claims seldom cause a retry.
-        """
-        writes = list(filter(_Write.is_open, takewhile(lambda each: not each.refused_number, self.waiting)))
-        claims = [write for write in writes if write.is_claim]
-        changes = [write for write in writes if not write.is_claim]
-        is_due = bool(changes) and (self._scheduler.clock.now >= change_time or not (claims or self.batches))
-        # The writes of aborted batches keep their order, and so their rows.
-        aborted = list(dropwhile(lambda each: not each.cache_entry.cached, reversed(writes)))[::-1]
-        if aborted and (is_due or not all(write.is_claim for write in aborted)):
-            selected = list(takewhile(lambda each: each.is_claim == aborted[0].is_claim, aborted))
-        else:
-            selected = changes if is_due else claims
-        if selected and not selected[0].is_claim:  # Later batches would have to replay the returned rows.
-            selected = selected[: MAX_BATCH_SIZE // 2] + claims[: len(selected)]
-        taken = dict.fromkeys(selected[:MAX_BATCH_SIZE])
-        self.waiting = deque(write for write in self.waiting if write not in taken and write.is_open())
-        return list(taken)
-
     def _add_substitutes(self, retried: deque[_Write]) -> list[_Write]:
         """Put a waiting claim, or else the last retried one, behind each new probe."""
         writes = []
         while retried:
             writes.append(write := retried.popleft())
-            needs_substitute, write.needs_substitute, write.refused_number = write.needs_substitute, False, 0
+            needs_substitute, write.needs_substitute, write.is_retried = write.needs_substitute, False, False
             if not (needs_substitute and retried):
                 continue
             if (substitute := self._find_substitute()) is not None:
@@ -435,11 +358,6 @@ class RangeQueue(BatchPolicy):
                 self._scheduler.outbox.send(
                     origin, Finished(number, complete_steps, attempt.select_replies(complete_steps))
                 )
-
-
-def _is_withholding(attempt: CoordinatorState) -> bool:
-    execution = attempt.participation.execution
-    return execution is not None and execution.vote_type is VoteType.WAITING
 
 
 def _may_substitute(write: _Write) -> bool:
