@@ -46,11 +46,13 @@ On 16 cores that other work saturated, with 4 apps, 8 fleets, 300/s and one app 
 When those cores were quiet, one run of a8c74cd2 had 1.1%, and the earlier code was not run then.
 
 At full size, 63325d27 committed 170 of 500 offered claims/s, as before. Of 21 sampled batches, 16 aborted. A committed one took 144 ms for its trial and 112 ms for its votes, and an aborted one's trial took 50/252 ms.
+The counters of that load and of one with 300/s show only 96 refused batches of 861, beside 797 early seals, 88 wounds and 41 rebalancings of slots, which include other attempts.
 
 ## Decision
 
-All three commits are reverted. **One zone does not take 500 claims/s with real members.** The cause of the loss was not isolated. These are the candidates:
+658feb00 reverts all three commits. **One zone does not take 500 claims/s with real members.** The cause of the loss was not isolated. These are the candidates:
 
+- Refusals and their successors explain only part of the aborts at full size. Seals and wounds may cause the rest, and a longer batch is exposed to them for longer.
 - At 1% rejections, 72% of the batches of 128 are refused, and a retry cannot start before the running trial of a successor has ended.
 - In overload, the longer queue kept the apps' SQL connections. Hundreds of requests then got `pool_timeout`, against at most 125 before.
 - Larger batches skip more rows: about 90 per claim instead of 57. But the trials on the saturated cores took 2.3 to 3.4 ms per step, against 3.0, so they do not confirm it.
