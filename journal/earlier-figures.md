@@ -252,3 +252,80 @@ The history checker found no violation in these runs of the whole `gimlet` allia
 | c46e395 | 76 | 1,000 | Power loss at single nodes and at all machines, two-way and one-way partitions, a replaced machine | 584,594 |
 
 On single machines with 25% to 45% steal time, three runs of 8f079e3 reached no verdict: the load did not recover within 60 s of a fault.
+
+## Before the compiled plans
+
+Unless stated, these ran on the 76 machines of [the first time table](time-table-b4dd146.md).
+
+| Condition | Value |
+|---|---|
+| Data | `--scale 0.1 --rides-per-vehicle 20`: 20,000 vehicles and 400,000 rides |
+| Runs | 8 s after a warm-up of 4 to 8 s, with a verified final state. Up to eight other alliances were idle on the same machines. |
+
+### The `minimal` profile
+
+3,000 writes/s, as medians of five alternating runs. befe0ab is the previous release, with its own load generator, `--scale 0.01` and `--http-workers 2`.
+
+| Database | Class | 21a015c | befe0ab | Skeleton | p99 against the skeleton |
+|---|---|---|---|---|---|
+| SQLite | Standard | 55/93 | 34/54 | 26/41 | 2.3x |
+| | Hot | 103/156 | 59/83 | 51/69 | 2.3x |
+| | Hot without `delegate`, three runs | 239/801 | | | 12x |
+| PostgreSQL | Standard | 65/114 | 55/106 | 31/48 | 2.4x |
+| | Hot | 114/171 | 106/157 | 56/77 | 2.2x |
+
+The goals are 1.15x, and 2x without `delegate`. All are missed, and this profile is slower than in the previous release. On SQLite, syncing the database
+file before the acknowledgement accounts for 9 ms of the p50 and 15 ms of the p99. The dispatchers also need about a quarter more CPU time.
+
+A booking takes seven one-way hops between nodes, the client's round trip and three syncs, so the floor at these round trips is about 22 ms
+(`python -m benchmarks.floor`).
+
+`minimal` at 3,000/s on SQLite, with the slow fleet on PostgreSQL, as medians of three runs. A cell has the latency before the fault, then from 1 s into it.
+"Other" writes neither need the slow member nor read a tariff that is being changed. The goal is a p50 within 1.25x and a p99 within 1.5x. None of them was
+refused, and no other member's local write. The load generator opened 16 connections at a time instead of 2.
+
+| Fault | Commit | Other standard writes | Other hot writes | p50 of the member's own writes |
+|---|---|---|---|---|
+| A fleet's round trip +50 ms | c1fca10 | 63/117, 61/111 | 107/159, 102/158 | 321 |
+| +200 ms | c1fca10 | 60/115, 60/107 | 101/154, 102/149 | 949 |
+| +500 ms (missed) | c1fca10 | 57/99, 64/178 | 97/139, 108/230 | 2,323; 9% refused |
+| An app's round trip +200 ms | c1fca10 | 59/100, 70/139 | All need the app | 988 |
+| 3% packet loss at the fleet | 7290e29 | 57/117, 56/107 | 106/164, 101/163 | |
+| Its disk does 25 operations/s | 7290e29 | 56/104, 58/109 | 100/150, 105/160 | |
+| A 100 ms trigger | 7290e29 | 56/112, 61/121 | 105/173, 108/178 | |
+
+In a healthy alliance, standard writes take 52/90 and hot ones 90/137. With the detection of slow members disabled, they took 50/86 and 89/125.
+
+`minimal` with `--retry`, three runs each. The goal is a p99 within 1.5x of normal from 5 s after the event.
+
+| Event at 3,000/s on SQLite | Writes | p99 before | p99 from 5 s after |
+|---|---|---|---|
+| The airport pauses for 30 s | Standard | 92, 95, 116 | 98, 97, 100 |
+| | Hot | 139, 142, 163 | 145, 142, 137 |
+| A dispatcher pauses for 30 s | Those that avoid it | 91, 93, 109 | 84, 130, 118 |
+| | Those that need it | 132, 130, 136 | 121, 194, 262. In the last two, 0.9% still failed. |
+
+### One machine
+
+| Measure, on 32 shared cores | Result | Goal |
+|---|---|---|
+| `chain` on PostgreSQL, highest rate with p99 under 100 ms, uniform keys | 5,000/s: 1.8x two-phase commit on the same server, and 1.0x that on five servers | 4x |
+| The same on one row | 3,000/s: 5.8x | 30x |
+| `minimal` on SQLite, both p99s under 100 ms | 3,000/s, but not 4,500/s | The skeleton's, which is nearer to 4,500/s |
+
+[The journal](chain-rates.md) has each run. See also [large transactions](../docs/large-transactions.md#measurements).
+
+### SQL port
+
+`python -m benchmarks.sql_port pgbench [--no-managed]` on one 8-core VM that also runs the server, pgbench, a SQLite partner and the
+witnesses: 8 clients, prepared statements, two workers, loopback without TLS, PostgreSQL 15, PgBouncer 1.18, CPython 3.14. Ratios are to the
+direct connection, as the median and range of three alternating runs of 5 s.
+
+| Script | Direct, per second | PgBouncer | SQL port | Target |
+|---|---|---|---|---|
+| Select-only | 54,714 | 0.39 | 0.41 (0.40-0.41); 0.49 with `--workers 4` | 0.45 |
+| TPC-B, unmanaged tables | 3,928 | 0.70 | 0.55 (0.53-0.63) | 0.6 |
+| TPC-B, managed tables | 4,090 | 0.74 | 0.13 (0.10-0.13) | 0.3 |
+| An ORM's transaction on a shared row | 5,825 | 0.68 | 0.08 (0.08-0.10) | |
+
+A managed commit is a trial, a log sync and a replay in sequence, during which TPC-B holds one of its eight branch rows.

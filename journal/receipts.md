@@ -26,13 +26,17 @@ alternated without and with `--receipts`, and all verified.
 | Version | CPU ms per write: without; with | Standard p99: without; with | Stolen |
 |---|---|---|---|
 | 24f3e366: slices of 0.5 ms without a pause, and a thread decodes the feed | 16.3, 15.9, 16.7, 16.4; 16.5, 17.0, 17.4, 16.7 | 229, 163, 129, 117; 253, 184, 179, 139 | Up to 7% in the first three runs, and then under 2% |
+| 5ca54d97: slices of 0.3 ms with pauses of 2 ms, and the event loop decodes the feed | 17.3, 17.6, 17.2, 16.7; 17.8, 18.2, 17.5, 17.8 | 179, 143, 169, 151; 237, 195, 171, 196 | At most 1.5% |
+
+So receipts cost 3% of the CPU time, but about 20% of the p99, against a goal of 5% for each. They have not run at full size.
 
 At a dispatcher with 500 writes/s in the alliance, receipts were 6.5% of the samples that held the interpreter's lock, or 32 ms per second. A third of that was the thread.
 
 A change takes 200 bytes at a dispatcher, 230 at an app and 250 to 390 at a fleet, with PostgreSQL's indexes and both members' signatures, at 300 writes/s.
 A quiet group costs more per change, because each second has its own signature.
 
-## Wrong guess
+## Wrong guesses
 
-3% of CPU time looked like 3% of latency. But all of a second's work came at once, and a thread that holds the interpreter's lock
-delays the event loop by 5 ms at a time. The p99 rose by 10 to 40%.
+- 3% of CPU time looked like 3% of latency. The p99 rose by 10 to 40%.
+- The cause looked like the burst of a second's work, and the thread that held the interpreter's lock. Pacing gained nothing that four runs could show. The
+  busiest main threads of this set-up are near saturation, where any added work counts several times. A child process for the keeper is the next option.
