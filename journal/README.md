@@ -76,6 +76,7 @@ One file per design decision: the problem, each option with its numbers, and the
 - [The wait for the timestamp order](pushed-floors.md)
 - [Batches at the owner of a contended range](range-batches.md)
 - [Range locks](range-locks.md)
+- [A wider window for a hot zone, and why it was reverted](range-window.md)
 - [An independent check of receipts](receipts-check.md)
 - [Receipts](receipts.md)
 - [A switch is an ordinary attempt](reconfiguration.md)
