@@ -17,9 +17,10 @@ its fraction stayed. The parent node keeps them.
 On a loaded machine, an `INSERT` of 3,000 rows took 3.8 to 4.5 s with `2.5*2` in each row, and 1.0 to 1.7 s with `2.5`, which needs no
 rewrite (three runs). A decimal result within two units in the last place of a tie counts as that tie.
 
-**Open.** A literal or a column without arithmetic (`SET cents = 1.5`) is stored unchanged. This rewrite would have to parse every
-bulk `INSERT` with a fraction, at the cost above. `test_update_without_arithmetic_rounds` is an expected failure. A parameter is rounded: its
-statement's description tells whether an integer column receives it.
+**Without arithmetic.** A literal or a column (`SET cents = 1.5`) was first left unchanged, to avoid that parse for every bulk `INSERT`
+with a fraction. A scan of the tokens now pairs each value with its column, and the statement is parsed only if an integer column gets more than
+an integer, NULL or a parameter. The scan takes 50 to 54 ms of CPU time for 3,000 rows with `2.5`, 37 to 46 µs for a short `UPDATE` with a
+fraction, and 15 µs without one (three runs), once per prepared statement. A parameter's description tells whether an integer column receives it.
 
 **Test.** `tests/frontends/test_implicit_casts.py::test_update_rounds_for_an_integer_column` and the two tests after it
 

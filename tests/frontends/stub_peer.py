@@ -40,6 +40,7 @@ class StubReader:
         self.peer = peer
         self.wal_filename = os.devnull
         self.catalog = Catalog(SQLITE_DIALECT, {})
+        self.fractional_names = set()
 
     def is_indexed(self, *_):
         return False

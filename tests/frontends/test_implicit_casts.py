@@ -1,6 +1,7 @@
 """A SQLite member converts assigned values and parameters as plain PostgreSQL does for the same driver."""
 
 import asyncio
+from contextlib import closing
 from datetime import datetime
 from decimal import Decimal
 from urllib.parse import urlsplit
@@ -10,7 +11,9 @@ import psycopg
 import pytest
 
 from dejima.client import Client
+from dejima.frontends.sqlite_sessions.assignments import may_assign_fraction
 from tests.support.alliances import create_item_alliance
+from tests.support.members import Member
 
 SHARED_SCHEMA = "CREATE TABLE wallet (id INTEGER PRIMARY KEY, cents BIGINT);"
 SCHEMA = """CREATE TABLE ride (id INTEGER PRIMARY KEY, cents BIGINT, seats INTEGER, rate NUMERIC,
@@ -209,10 +212,64 @@ def test_fractional_parameter_is_rounded_for_an_integer_column(urls, sql, value)
     assert_equal_results(urls, f"{sql} RETURNING cents", [value])
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.DatatypeMismatch, reason="only arithmetic is rounded")
-@pytest.mark.parametrize("expression", ["1.5", "rate"])
+@pytest.mark.parametrize(
+    "expression",
+    ["1.5", "-2.5", ".5", "25e-1", "(2.5)", "rate", "weight", "abs(rate)", "CAST(2.5 AS REAL)", "7", "seats"],
+)
 def test_update_without_arithmetic_rounds(urls, expression):
     assert_equal_results(urls, f"UPDATE ride SET cents = {expression} RETURNING cents", [])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "INSERT INTO wallet VALUES (1, 2), (2, NULL), (3, -2.5)",
+        "INSERT INTO ride AS r (rate, Cents, id) VALUES (2.5, 1, 3), (2.5, 2.5, 4)",
+        "INSERT INTO wallet SELECT 2, 2.5 UNION ALL VALUES (1, 2)",
+        "INSERT INTO wallet SELECT id, rate FROM ride",
+        "INSERT INTO wallet SELECT * FROM (SELECT id, weight FROM ride) AS source",
+        "INSERT INTO ride (id, rate) VALUES (1, 2.5) ON CONFLICT (id) DO UPDATE SET cents = excluded.rate",
+        'UPDATE Ride AS r SET active = rate IS DISTINCT FROM 1, note = NULL, "cents" = r.rate WHERE id > 0',
+        "UPDATE ride SET (seats, cents) = (1, 2.5)",
+        "UPDATE ride SET cents = half FROM (SELECT 2.5 AS half) AS source",
+        "WITH source AS (SELECT 2.5 AS half) UPDATE ride SET cents = (SELECT half FROM source)",
+    ],
+)
+def test_each_form_of_assignment_rounds_a_literal_or_a_column(urls, sql):
+    assert_equal_results(urls, f"{sql} RETURNING id, cents", [])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "UPDATE ride SET rate = 1.5,",
+        "UPDATE ride SET rate",
+        "UPDATE 1.5",
+        "UPDATE OR SET 1.5",
+        "UPDATE 1.5 SET cents = 1",
+        "INSERT 1.5 VALUES",
+        "INSERT INTO ride (rate) VALUES (1.5",
+        "INSERT INTO ride (rate) VALUES (1.5),",
+        "INSERT INTO ride () VALUES (), (1.5)",
+        "INSERT INTO missing VALUES (1.5)",
+    ],
+)
+def test_invalid_assignment_gets_the_error_of_sqlite(urls, sql):
+    with pytest.raises(psycopg.ProgrammingError):
+        fetch_rows(urls[0], sql, [])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "INSERT INTO ride (id, cents, rate) VALUES (3, -1, 2.5), (4, NULL, 2.5 * 2) RETURNING id, rate",
+        "INSERT INTO line VALUES (1, 2, 2.5, :p1)",
+        "UPDATE ride SET rate = 2.5, cents = 3 WHERE weight > 0.5",
+    ],
+)
+def test_fraction_for_another_column_needs_no_parse(sqlite_url, sql):
+    with closing(Member(sqlite_url, SCHEMA + GENERATED_SCHEMA)) as member:
+        assert not may_assign_fraction(member.reader, sql)
 
 
 @pytest.mark.parametrize("value", ["7", "007", "7.5", "true", "x", None])

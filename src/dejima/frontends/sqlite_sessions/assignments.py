@@ -1,4 +1,4 @@
-"""Rounds a computed value for an integer column, as PostgreSQL's assignment cast does."""
+"""Rounds a fractional value for an integer column, as PostgreSQL's assignment cast does."""
 
 import re
 from collections.abc import Iterator, Sequence
@@ -18,7 +18,7 @@ from dejima.frontends.sqlite_sessions.type_resolver import ParameterTypes, Relat
 from dejima.sql.errors import StatementError
 from dejima.sql.expressions.source_text import get_source_spans
 from dejima.sql.parsing import parse_sql
-from dejima.sql.tokens import fold_name, split_words
+from dejima.sql.tokens import Tokens, fold_name, is_parameter, split_words
 from dejima.sql.tree import exp, get_target
 from dejima.sql.types import translate_calls
 
@@ -26,17 +26,69 @@ if TYPE_CHECKING:
     from dejima.backends.sqlite.reader import SqliteReader
 
 COMPUTATION_PATTERN = re.compile(r"[\w\")]\s*[-+*/]|\bavg\s*\(", re.IGNORECASE)
-_FRACTION_PATTERN = re.compile(r"\.[0-9]|\b(avg|numeric|decimal|real|float[48]?|double)\b", re.IGNORECASE)
+_FRACTION_PATTERN = re.compile(
+    r"\.[0-9]|[0-9.]e-|\b(avg|numeric|decimal|real|float[48]?|double)\b|(\bselect|[.,])\s*\*", re.IGNORECASE
+)
 INTEGER_TYPES = ("smallint", "int", "integer", "bigint")
 _CHILD_SPANS = "child_spans"
 
 
-def may_compute_fraction(reader: Reader, sql: str) -> bool:
-    """Return whether `sql` has a fractional literal, cast or column. This is far faster than parsing."""
+def may_assign_fraction(reader: Reader, sql: str) -> bool:
+    """Return whether an integer column may get a fractional literal, cast or column, without parsing."""
     names = cast("SqliteReader", reader).fractional_names
-    return bool(
-        _FRACTION_PATTERN.search(sql) or (names and names.intersection(split_words(sql, SQLITE_SYNTAX)))
+    if not (_FRACTION_PATTERN.search(sql) or (names and names.intersection(split_words(sql, SQLITE_SYNTAX)))):
+        return False
+    tokens = Tokens(sql, SQLITE_SYNTAX)
+    if tokens[0] == "with":
+        return True
+    index = tokens.find_token(0, "set", "values", "select")
+    name_index = (
+        (3 if tokens[1] == "or" else 1) if tokens[0] == "update" else tokens.find_token(0, "into") + 1
     )
+    if name_index >= index or tokens[index] not in ("set", "values") or tokens[name_index + 1] == ".":
+        return True
+    relations = list_relations(reader, f"SELECT * FROM {tokens.get_text(name_index, name_index + 1)}")
+    if not relations:
+        return True
+    table = relations[0]
+    types = {
+        fold_name(name): kind for name, kind in table.columns if fold_name(name) not in table.generated_names
+    }
+    return any(
+        (name is None or types.get(name) in INTEGER_TYPES) and not _is_plain_value(tokens, start, stop)
+        for name, start, stop in _scan_assignments(tokens, index, list(types))
+    )
+
+
+def _scan_assignments(tokens: Tokens, index: int, names: list[str]) -> Iterator[tuple[str | None, int, int]]:
+    """Yield each column after the SET or VALUES at `index`, and the token range of its value.
+
+    The column is None for a form that only the parser resolves. `names` is the implicit column list.
+    """
+    if tokens[index] == "values":
+        if tokens[opening := tokens.find_token(0, "(", "values")] == "(":
+            names = [tokens.get_name(start) for start, _ in tokens.split_list(opening)]
+        while tokens[index] in ("values", ",") and tokens[index + 1] == "(":
+            values = tokens.split_list(index + 1)
+            yield from ((name, *value) for name, value in zip(names, values, strict=False))
+            index = min(values[-1][1] + 1, len(tokens.items) - 1)
+        index = tokens.find_token(index, "set", "select")
+    while tokens[index] in ("set", ",", "select"):
+        stop = tokens.find_token(index + 1, ",", "from", "where", "returning", "on")
+        if tokens[index] == "select" or stop < index + 4 or tokens[index + 2] != "=":
+            yield None, index, index
+            return
+        yield tokens.get_name(index + 1), index + 3, stop
+        is_continued = tokens[stop] == "from" and tokens[stop - 1] == "distinct"
+        index = tokens.find_token(stop, ",", "set") if is_continued else stop
+        index = index if tokens[index] == "," else tokens.find_token(index, "set")
+
+
+def _is_plain_value(tokens: Tokens, start: int, stop: int) -> bool:
+    """Return whether the tokens from `start` to `stop` are an integer, NULL or a parameter."""
+    text = tokens[stop - 1]
+    is_single = stop == start + 1 + (tokens[start] == "-")
+    return is_single and (text.isdecimal() or text == "null" or is_parameter(text))
 
 
 def round_assignments(reader: Reader, sql: str, parameter_types: ParameterTypes) -> str:
@@ -125,11 +177,7 @@ def _list_insertions(
             yield span[1], f") SELECT {', '.join(outputs)} FROM assigned_rows_ WHERE true "
         return
     for index, value in enumerate(source.expressions if isinstance(source, exp.Tuple) else [source]):
-        if (
-            index in indexes
-            and value.find(exp.Binary, exp.Column, exp.Placeholder)
-            and (span := _get_span(value))
-        ):
+        if index in indexes and not isinstance(value, exp.Literal | exp.Null) and (span := _get_span(value)):
             function = _select_function([_infer_assigned_type(value, resolver)])
             if function:
                 yield from ((span[0], f" {function}("), (span[1], ")"))

@@ -13,12 +13,12 @@ from pygwire import messages
 from dejima.backends.sqlite.arithmetic import ARITHMETIC_REMEDY
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.errors import SqlError
-from dejima.frontends.queries import QueryExecutor
+from dejima.frontends.queries import MAX_INLINE_SQL_LENGTH, QueryExecutor
 from dejima.frontends.sqlite_sessions import syntax, values
 from dejima.frontends.sqlite_sessions.arithmetic import OPERATOR_PATTERN, may_need_rewrite, rewrite_arithmetic
 from dejima.frontends.sqlite_sessions.assignments import (
     COMPUTATION_PATTERN,
-    may_compute_fraction,
+    may_assign_fraction,
     round_assignments,
 )
 from dejima.frontends.sqlite_sessions.binding import TEMPORAL_TYPES, ParameterBinder, create_binder
@@ -130,12 +130,15 @@ class PreparedStatement:
         decimal_types = {name: kind for name, kind in converted_types.items() if kind == "decimal"}
         types = tuple((dict(self._fractional_types) | decimal_types).items())
         binder = self._binder
-        if (binder and binder.is_stored_as_integer(dict(types))) or (
-            COMPUTATION_PATTERN.search(re.sub(syntax.STRING, "0", sql))
-            and (
-                types
-                or (binder and binder.has_decimal_division(converted_types))
-                or transactions.context.queries.read_inline(partial(may_compute_fraction, sql=sql))
+        scan = partial(may_assign_fraction, sql=sql)
+        has_fractional_operand = types or (binder and binder.has_decimal_division(converted_types))
+        if (
+            (binder and binder.is_stored_as_integer(dict(types)))
+            or (has_fractional_operand and COMPUTATION_PATTERN.search(re.sub(syntax.STRING, "0", sql)))
+            or (
+                await transactions.call_reader(scan)
+                if len(sql) > MAX_INLINE_SQL_LENGTH
+                else transactions.context.queries.read_inline(scan)
             )
         ):
             return await transactions.call_reader(partial(round_assignments, sql=sql, parameter_types=types))
