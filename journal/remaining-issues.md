@@ -11,6 +11,7 @@ classifies each such row of the known issues. The arguments come from reading th
 | Several texts of one UUID or time, in five rows | [One format per column](sqlite-value-comparisons.md) |
 | `->>` and a text parameter; `SELECT $1::int`; a fractional parameter for an integer column; a timestamp through a plain `SELECT *`; the status of a malformed query | Fixed |
 | A fractional literal or column for an integer column, on the SQL port | [Rounded](bugs/fraction-in-integer-column.md) |
+| Concurrent triggers insert one full-text rowid | [Locked](bugs/index-trigger-replay.md) |
 | A long decimal in a derived table | Refused where it would be compared as text |
 
 Six rows that were listed as wrong answers are refusals of valid requests, with nothing applied. They moved to that section unchanged.
@@ -46,7 +47,7 @@ Six rows that were listed as wrong answers are refusals of valid requests, with 
 
 | Issue | What a fix would take |
 |---|---|
-| Concurrent triggers insert one full-text rowid | A lock on the rowid, which needs a name in the lock escalation, or a refusal of rowids other than a unique column of the row. In a serial order, the second insertion would fail. |
+| Concurrent triggers insert one R-tree `id`, or update virtual rows to one rowid | The lock planner would have to know each module's alias of the rowid, and the rows of an `UPDATE`. |
 | A fraction for an integer column over HTTP, or from a trigger, a quoted string or a `VALUES` subquery | HTTP statements and triggers have SQLite's own semantics. The other two need their types in the rewrite. A SQL-port read of the value fails clearly. |
 | Float arithmetic in a SQLite rule | Decimal functions for each operator, which the proofs would have to model, and which would disagree with the member's own triggers. A refusal would hit `new.fare > 2 * old.fare`. |
 | A value that is withheld from a receiver, but released after a member has refused the hiding change | An order of the abort and the release that rejects no valid write |

@@ -19,4 +19,9 @@ do not commute.
 
 **Cost.** A new kind of operation in the log, which earlier versions cannot replay. Each statement counts as a changed row.
 
+**Locks.** That `REPLACE` let the later of two concurrent insertions of one rowid overwrite the earlier, where a serial order fails it.
+The lock planner now reads the rowid from the logged statement and its parameters, so the log's format is unchanged. A computed rowid
+is not among them, and locks all virtual tables. Logging `last_insert_rowid()` would narrow that, but only for one row, and needs a new
+format. Assigned rowids conflict only with explicit ones, since replay assigns them anew.
+
 **Test.** `tests/backends/sqlite/test_index_triggers.py`

@@ -116,6 +116,7 @@ def test_logged_commit_without_index_statements_applies(tmp_path, name):
 
 
 def test_concurrent_commits_of_one_index_rowid_both_apply(tmp_path):
+    """Such commits are in the logs of earlier versions."""
     schema = build_schema(
         {"AFTER INSERT": "INSERT INTO search (rowid, note) VALUES (new.driver_id, new.note);"}
     )
@@ -125,6 +126,39 @@ def test_concurrent_commits_of_one_index_rowid_both_apply(tmp_path):
         ]:
             member.apply_trial(trial)
         assert member.select_rows(SELECT_INDEX) == [(1, "n2")]
+
+
+@pytest.mark.parametrize(
+    ("source", "is_rowid_known"),
+    [
+        ("(rowid, note) VALUES (new.driver_id, new.note)", True),
+        ('(note, "RowId") VALUES (coalesce(new.note, 1), new.driver_id)', True),
+        ("(rowid, note) SELECT new.driver_id, new.note WHERE new.note <> ''", True),
+        ("(rowid, note) VALUES (new.driver_id + 1, new.note)", False),
+        ("(rowid, note) VALUES (new.id + 9, ''), (new.driver_id, new.note)", False),
+        ("(rowid, note) SELECT new.id, '' UNION SELECT new.driver_id + 9, ''", False),
+    ],
+)
+def test_insertions_of_one_full_text_rowid_conflict(tmp_path, source, is_rowid_known):
+    with open_member(tmp_path, build_schema({"AFTER INSERT": f"INSERT INTO search {source};"})) as member:
+        first, same, other = (
+            member.run_statements(f"INSERT INTO ride VALUES ({key}, 'n{key}', {driver_id})")
+            for key, driver_id in ((1, 1), (2, 1), (3, 2))
+        )
+        assert have_conflict(first, same)
+        assert have_conflict(first, other) != is_rowid_known
+
+
+def test_assigned_rowid_conflicts_only_with_an_explicit_one(tmp_path):
+    bodies = {
+        "AFTER INSERT": "INSERT INTO search (note) VALUES (new.note);",
+        "AFTER UPDATE": "INSERT INTO search (rowid, note) VALUES (new.driver_id, new.note);",
+    }
+    with open_member(tmp_path, build_schema(bodies)) as member:
+        member.commit_statements("INSERT INTO ride VALUES (9, 'dog', 2)")
+        first, second = (member.run_statements(f"INSERT INTO ride VALUES ({key}, '', 1)") for key in (1, 2))
+        assert not have_conflict(first, second)
+        assert have_conflict(first, member.run_statements("UPDATE ride SET note = 'cat' WHERE id = 9"))
 
 
 def test_incoming_change_locks_the_rows_that_its_index_statement_reads(tmp_path):

@@ -6,7 +6,7 @@ the intention locks.
 """
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from functools import cache, cached_property
+from functools import cache, cached_property, partial
 from itertools import product
 
 from dejima.model.changes import READ, LockSet, merge_locks
@@ -20,8 +20,9 @@ from dejima.rules.locks.schema import Schema, TableSchema
 from dejima.rules.locks.scopes import Relation
 from dejima.rules.locks.sessions import SessionPlanner
 from dejima.rules.locks.statements import StatementPlan
+from dejima.rules.locks.virtual_rows import TABLES_BY_KEY_NAME, add_virtual_row_locks
 from dejima.rules.locks.writes import StatementAnalyzer
-from dejima.sql.catalog import Catalog
+from dejima.sql.catalog import INDEX_STATEMENT_TABLE, Catalog
 
 RowOperation = tuple[str, Image | None, Image | None]
 """(table, old image, new image)."""
@@ -39,6 +40,7 @@ class LockPlanner:
         self._get_row_function = cache(self._compile_row_function)
         self.escalator = LockEscalator(
             {name: table for table, plan in self._row_plans.items() for name in (table, *plan.key_names)}
+            | TABLES_BY_KEY_NAME
         )
         self._trigger_tables = {
             name
@@ -127,6 +129,8 @@ class LockPlanner:
         return locks
 
     def _compile_row_function(self, table: str) -> Callable[[Image | None, Image | None, LockSet], None]:
+        if table == INDEX_STATEMENT_TABLE:
+            return partial(add_virtual_row_locks, self._schema.dialect)
         if table not in self._row_plans:  # An operation may also stand for a notification or a sequence.
             return lambda old, new, locks: None
         return self._row_plans[table].compile_function()
