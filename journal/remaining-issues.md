@@ -12,6 +12,7 @@ classifies each such row of the known issues. The arguments come from reading th
 | `->>` and a text parameter; `SELECT $1::int`; a fractional parameter for an integer column; a timestamp through a plain `SELECT *`; the status of a malformed query | Fixed |
 | A fractional literal or column for an integer column, on the SQL port | [Rounded](bugs/fraction-in-integer-column.md) |
 | Concurrent triggers insert one full-text rowid | [Locked](bugs/index-trigger-replay.md) |
+| Float arithmetic in the comparisons of a SQLite rule | [Decimal operators](sqlite-value-comparisons.md#decimals-in-rules) |
 | A long decimal in a derived table | Refused where it would be compared as text |
 
 Six rows that were listed as wrong answers are refusals of valid requests, with nothing applied. They moved to that section unchanged.
@@ -49,5 +50,5 @@ Six rows that were listed as wrong answers are refusals of valid requests, with 
 |---|---|
 | Concurrent triggers insert one R-tree `id`, or update virtual rows to one rowid | The lock planner would have to know each module's alias of the rowid, and the rows of an `UPDATE`. |
 | A fraction for an integer column over HTTP, or from a trigger, a quoted string or a `VALUES` subquery | HTTP statements and triggers have SQLite's own semantics. The other two need their types in the rewrite. A SQL-port read of the value fails clearly. |
-| Float arithmetic in a SQLite rule | Decimal functions for each operator, which the proofs would have to model, and which would disagree with the member's own triggers. A refusal would hit `new.fare > 2 * old.fare`. |
+| Float arithmetic in a SQLite view, and in the values that a putback stores or looks up | Both would have to [change together](sqlite-value-comparisons.md#decimals-in-rules), and the view's rows would then differ from the copies that other members hold. |
 | A value that is withheld from a receiver, but released after a member has refused the hiding change | An order of the abort and the release that rejects no valid write |

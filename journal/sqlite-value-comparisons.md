@@ -20,6 +20,11 @@ refuse a PostgreSQL quotient under a rule like `new.fare < 0`. The prepared stat
 compares under the decimal collation, at up to three Python calls per comparison of two values. Only a comparison of a computed value refuses.
 A statement that merely stores a decimal is unchanged. The proofs still read the statement with its cast.
 
+`new.fare * 100 >= 115` missed 1.15, and `new.fare / 2` truncated a whole fare. Each operator on a shared decimal is now a Python call that
+computes in base 10 and returns the nearest SQLite number. Returning text would keep every digit, but `abs`, `round` and subqueries would need
+their own rewrites. The first version also rewrote stored values. That would refuse 0.3 under the view `fare + 0.2`: only the float
+`0.3 - 0.2` gives 0.3 back. So a putback keeps floats for the values that it stores and for the equalities that find them.
+
 ## One format per UUID or TIME column
 
 Parameters used to take the text of the stored row with the same key. That needed the keys of each `INSERT`, the texts of the open

@@ -71,6 +71,65 @@ def test_reject_rule_has_the_result_of_postgresql(tmp_path, postgresql_url, cond
 
 
 @pytest.mark.parametrize(
+    "condition",
+    [
+        "new.fare * 100 >= 115",
+        "100*new.fare=115",
+        "new.fare + 0.1 + 0.1 = 0.3",
+        "1 - 2 - new.fare * 3 * 2 = -1.6",
+        "new.fare / 2 = 2.5",
+        "-new.fare * 100 = -115",
+        "(new.fare /* comment */ - 1) * (new.fare + 1) = 0.3225",
+        "abs(1.1 - new.fare) * 100 = 5",
+        "coalesce(new.fare, 1.15) * 100 = 115",
+        "CASE WHEN new.fare > 1 THEN new.fare ELSE 3 END * 100 = 115",
+        "new.fare % 1 = 0.15",
+        "new.fare + 7 % 4 = 8",
+        "2 + new.fare * 100 % 10 = 7",
+        "7 % 4 * new.fare = 0.3",
+        "7 / 2 * new.fare = 0.3",
+        "CAST(new.fare AS INTEGER) / 2 = 2",
+        "new.fare * (SELECT fare FROM tariff WHERE id = 1) = 115",
+        "new.fare = 0.1 * new.id OR new.fare = 2.3 / 2",
+        "new.fare * 3 IN (0.3, 3.45)",
+        "new.fare * 100 BETWEEN 115 AND 116",
+    ],
+)
+def test_reject_rule_computes_as_postgresql(tmp_path, postgresql_url, condition):
+    query = f"SELECT {condition} FROM (SELECT 1 AS id, $1::numeric AS fare) AS new"
+    with (
+        psycopg.connect(postgresql_url, cursor_factory=psycopg.RawCursor) as reference,
+        open_member(tmp_path, reject=(RejectRule(condition, "no"),)) as member,
+    ):
+        reference.execute(SCHEMA.format("numeric"))
+        for fare in ("1.15", "1.14", "0.1", "5", "-5", "0", None):
+            expected_code = "rule_rejected" if reference.execute(query, [fare]).fetchone()[0] else None
+            refusal = insert_fare(member, fare).steps[0].refusal
+            assert (refusal and refusal.code) == expected_code, fare
+
+
+@pytest.mark.parametrize(
+    ("operand", "expected_row_count"), [("* 100", 2), ("* '100'", 2), ("* 99", 0), ("/ 0", 0)]
+)
+def test_putback_compares_the_decimal_result(tmp_path, operand, expected_row_count):
+    statement = f"UPDATE tariff SET fare = 7 WHERE new.fare {operand} >= 115"
+    with open_member(tmp_path, on_insert=f"INSERT INTO job VALUES (new.id, new.fare); {statement}") as member:
+        member.apply_trial(insert_fare(member, "1.15"))
+        assert member.select_rows("SELECT count(*) FROM tariff WHERE fare = 7") == [(expected_row_count,)]
+
+
+def test_putback_stores_the_float_that_its_view_inverts(sqlite_url):
+    share = define_share(
+        "g.t",
+        "id, fare:decimal",
+        "SELECT id, fare + 0.2 AS fare FROM job",
+        on_insert="INSERT INTO job VALUES (new.id, new.fare - 0.2)",
+    )
+    with closing(Member(sqlite_url, SCHEMA.format("real"), share)) as member:
+        assert insert_fare(member, "0.3").steps[0].refusal is None
+
+
+@pytest.mark.parametrize(
     "statement",
     [
         "UPDATE tariff SET fare = 7 WHERE fare < new.fare",

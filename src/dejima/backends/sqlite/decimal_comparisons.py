@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection, Iterator
 from decimal import Decimal
 from typing import Any
 
+from dejima.backends.sqlite.decimal_arithmetic import COMPUTE_FUNCTION, compute_decimal
 from dejima.backends.sqlite.parameter_types import FIRST_RESULT_INDEXES
 from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.config.model import ColumnType
@@ -51,8 +52,9 @@ def _check_precision(text: str, column: str) -> str:
 DECIMAL_FUNCTIONS: dict[str, Callable[..., Any]] = {
     _TEXT_FUNCTION: _format_decimal,
     _CHECK_FUNCTION: _check_precision,
+    COMPUTE_FUNCTION: compute_decimal,
 }
-"""By name, the SQL functions that the result of `rewrite_decimal_comparisons` calls."""
+"""By name, the SQL functions that a rewritten rule calls."""
 
 
 def rewrite_decimal_comparisons(sql: str, parameter_names: Collection[str]) -> str:

@@ -5,6 +5,7 @@ from types import MappingProxyType
 
 from dejima.backends.sqlite import domains, orderings, parameter_types, trigger_parsing
 from dejima.backends.sqlite.affinity import get_affinity
+from dejima.backends.sqlite.decimal_arithmetic import rewrite_decimal_arithmetic
 from dejima.backends.sqlite.decimal_comparisons import rewrite_decimal_comparisons
 from dejima.backends.sqlite.syntax import SqliteSyntax
 from dejima.backends.sqlite.timestamp_comparisons import rewrite_timestamp_comparisons
@@ -180,7 +181,8 @@ class SqliteDialect(SqliteSyntax, Dialect):
     def prepare_rule(self, sql: str, parameter_types: Mapping[str, ColumnType]) -> tuple[str, bool]:
         names = list(parameter_types)
         decimals = [name for name in names if parameter_types[name] is ColumnType.DECIMAL]
-        sql = rewrite_decimal_comparisons(rewrite_timestamp_comparisons(sql), decimals)
+        sql = rewrite_decimal_arithmetic(rewrite_timestamp_comparisons(sql), decimals)
+        sql = rewrite_decimal_comparisons(sql, decimals)
         return replace_parameters(sql, self, lambda name: f"?{names.index(name) + 1}"), True
 
 
