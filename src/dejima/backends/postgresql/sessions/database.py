@@ -39,7 +39,7 @@ from dejima.backends.postgresql.sessions.statements import (
 from dejima.backends.postgresql.sessions.unmanaged import TABLES_VERSION_SQL, UnmanagedNames
 from dejima.backends.postgresql.sessions.views import SharedTables, build_search_path
 from dejima.backends.postgresql.trials.notifications import build_notify_settings
-from dejima.backends.postgresql.trials.pool import RunnerPool
+from dejima.backends.postgresql.trials.pool import RunnerPool, build_trial_timeouts
 from dejima.config.model import PeerConfig
 from dejima.engine.backend import Operation, ViewWrite
 from dejima.engine.chunks.encoding import iterate_operations
@@ -111,7 +111,9 @@ class SessionDatabase:
         self._schema = schema
         self._store = store = backend.store
         with pool.use_connection() as connection:
-            self._settings: dict[str, str] = dict(connection.fetch_rows(_SETTINGS_SQL))
+            self._settings: dict[str, str] = (
+                dict(connection.fetch_rows(_SETTINGS_SQL)) | build_trial_timeouts()
+            )
             schemas = [name for (name,) in connection.fetch_rows(_SCHEMAS_SQL)]
         self._script_settings = self._settings | {"search_path": self._settings["search_path"] + ", pg_temp"}
         self.search_path = self._settings["search_path"] = build_search_path(schemas)

@@ -35,6 +35,12 @@ current_check: ContextVar[TableCheck | None] = ContextVar("current_check", defau
 """It joins the first round trip of the trials that run in this context."""
 
 
+def build_trial_timeouts() -> dict[str, str]:
+    """Return the settings that `RunnerPool.disable_timeouts` suspends."""
+    settings = build_trial_settings()
+    return {name: settings[name] for name in _DISABLED_TIMEOUTS}
+
+
 class RunnerPool:
     """Opens a connection when all others are in use or lost."""
 
@@ -93,9 +99,9 @@ class RunnerPool:
         for runner in self.runners:
             runner.connection.change_settings(_DISABLED_TIMEOUTS)
         yield
-        self._has_timeouts, settings = True, build_trial_settings()
+        self._has_timeouts = True
         for runner in self.runners:
-            runner.connection.change_settings({name: settings[name] for name in _DISABLED_TIMEOUTS})
+            runner.connection.change_settings(build_trial_timeouts())
 
     def define_shared_view(
         self, name: str, columns: list[str], select_sql: str, type_oids: list[int]
