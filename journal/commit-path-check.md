@@ -50,7 +50,8 @@ All on one shared machine with 32 cores, and at the commits of the time. Only th
 - In a wide group, only four members per group can contradict a mirror process before it vouches. If all four are down together with a witness majority,
   a peer that was rolled back with its mirror serves its old state until a witness returns.
 - A restarted member's comparison with four others finds any change of its own copy that those four do not share.
-- Seeds 549 and 595 of `simulate --reconfigure` fail the progress check, also at c519235f: a write of the peer c gets `group_not_started` without a fault. Nothing is applied. The cause was not traced.
+- Of 500 further seeds of `simulate --reconfigure`, three fail the progress check, also at c519235f: 549, 595, and 729 with `--workers`. A joiner's own write gets
+  `group_not_started` without a fault, in the two traced seeds within a millisecond before its copy is logged as begun. Nothing is applied.
 
 ## Wrong guesses
 
