@@ -55,12 +55,23 @@ The target for the `production` fleets' writes is a p99 within 1.5 times that on
 The two pairs give 1.26 and 1.30. Another program saturated the cores in the third PostgreSQL run. On cores that were 97% busy in both runs, two pairs
 gave 1.2 and 3.0. A booking takes four or five round trips at a fleet, where PostgreSQL takes one, and a trial waits for an apply's sync.
 
+**At a higher load the target is missed.** These runs alternate PostgreSQL at a5b4dd1c and MariaDB at 390e7902, with `--scale 0.01 --fleets 20 --rate 500`
+and the default apps and dispatchers, on 32 EPYC cores. All verified, but in the first pair, and in MariaDB's second run, some writes failed or timed out.
+
+| Fleets | p50 in ms | p99 in ms | Steal time in % |
+|---|---|---|---|
+| MariaDB | 65, 43, 56 | 7,110, 3,207, 1,645 | 23, 11, 15 |
+| PostgreSQL | 133, 45, 31 | 1,626, 145, 103 | 40, 16, 11 |
+
+Half of the CPU time was idle, and a fleet's median trial and apply each took about 7 ms. So the largest fleet's one connection was probably
+saturated. That was not profiled, and the light load above hid it.
+
 | Change | Result |
 |---|---|
 | PostgreSQL's filter of idempotency keys, now in the engine | Kept: one round trip and one statement less per write at its origin |
 | Fewer statements per request | Not done: each costs about 30 µs |
 | A cheaper comparison of definitions | Not done: it takes 3.4 ms of the server's CPU per second for ten tables |
-| A second connection for applies, and putbacks of many rows in one statement | Open. `bench large` needs both. |
+| A second connection for applies, and putbacks of many rows in one statement | Open. The higher load probably needs the first, and `bench large` both. |
 
 ## Runs on MySQL 8.4.2
 
