@@ -56,3 +56,40 @@ The main threads take about twice as long per write as with [73 members](time-ta
    Its own writes took 387/1,385, while those of `fleet_5` took 86/352 and those of `fleet_500` 81/149. It caused 36% of the wait for the last confirmation.
 2. **The hot rows.** They need `fleet_1`, `fleet_2` and their dispatchers, and their rate grows with the total. At 10,000/s, `dispatcher_2` refused 17,000 standard writes as overloaded.
 3. **The witnesses** were 64% busy, and their phase took twice as long as with 73 members. They are the next limit.
+
+## Second cluster: 658feb00
+
+The same method on new machines, so the two clusters do not isolate the effect of a commit. One report verified the three loads of the large alliance together, in 90 s.
+
+| Members | Offered/s | Committed/s | Standard | Hot | Tariff: p50, maximum | Stolen |
+|---|---|---|---|---|---|---|
+| Skeleton, 76 nodes | 3,000 | | 35/69 | 55/91 | | |
+| 73, verified | 3,000 | 2,973 | 78/387 | 249/602 | 233, 1,024 | 2% |
+| 1,049 | 5,000 | 4,997 | **69/237**, none fails | 129/470 | 372, 593 | 4%; 31% at one machine of fleets |
+| 1,049 | 7,000 | 6,979 | 115/649, none fails | 258/697 | 720, 1,899 | 5%; 35% at one app |
+| 1,049 | 10,000, see below | 9,498 | 137/3,220, 0.6% fail | 27% fail | 1,596, 3,783 | 39% at the machine of `fleet_22` |
+
+**The last row understates the miss.** Two of the four load machines started 10 s late, so the full rate lasted about 13 s and covered only part of each measured interval.
+Most of its failed standard writes were at `fleet_22`. The hot writes reached the limit of 2,048 open writes, or timed out in the queue.
+
+| Phase at 7,000/s | App as coordinator | Dispatcher | Fleet as coordinator |
+|---|---|---|---|
+| Trial | 6/127 | 3/44 | 2/23 |
+| Sync of the vote | 3/50 | 1/8 | 1/13 |
+| Other members | 22/163 | 25/184 | 19/173 |
+| Witnesses | 8/39 | | 8/22 |
+| Order | 6/99 | 8/99 | 0.2/82 |
+| Sync of the commit | 1/22 | 1/7 | 1/12 |
+| Apply | 3/99 | 3/23 | 2/39 |
+| Confirmations, at the origin | 23/173 | | 17/222 |
+
+| CPU ms per write | Main threads | Workers | PostgreSQL | Sending | Stolen | Waiting for the disk | Idle | Main thread busy: median node, 90%, last |
+|---|---|---|---|---|---|---|---|---|
+| 5,000/s | 12.4 | 6.2 | 7.1 | 11.1 | 3.8 | 1.2 | 60 | 3, 10, 84% |
+| 7,000/s | 11.3 | 5.5 | 6.3 | 8.9 | 3.5 | 0.8 | 36 | 3, 13, 87% |
+
+At 7,000/s the last vote came most often from apps on machines with much stolen time (`app_18`, 19% of the wait). In the last row the busiest main threads were
+`fleet_1` (87%), `fleet_2` (85%), `dispatcher_1` (78%) and the witnesses (65 to 69%).
+
+All groups took writes 26 s after `cluster up`. Without load a tariff change took 0.3 to 0.6 s, but **an app's first one took 2.1 to 3.1 s**, because it opens the connections.
+An idle fleet used 0.3 to 0.5% of a core and 114 MB resident, against 0.4 to 0.6% and 120 MB among 73 members. An idle dispatcher's cost grows with its fleets: 3.8% against 0.45%.
