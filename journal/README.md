@@ -16,6 +16,7 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Claims in all workers, and validation by key](claim-stripes.md)
 - [Memory, descriptors and credentials of connections](client-resources.md)
 - [One attempt for writes that arrive together](coalescing.md)
+- [An independent check of the faster commit path](commit-path-check.md)
 - [One Paxos instance per attempt, not one log per coordinator](commit-per-attempt.md)
 - [Recovery mechanisms that caused the overload they reacted to](congestion.md)
 - [The rate of a join](copy-rate.md)

@@ -84,3 +84,16 @@ CI runs MariaDB 10.11.19. With conda-forge's MySQL first on `PATH`, at fba8cbb0:
 | `recovery --mysql`, seeds 100 to 102 | No failure |
 | `dejima history run --database all --faults 40 --rate 40 --seed 7` | No violation in 2,866 writes |
 | The same with `--database mysql --kind kill-database --faults 16 --seed 8` | No violation in 2,028 writes and 8 kills of the server |
+
+## What a MySQL port needs
+
+The port is not built. The back end runs every trial on one connection and keeps no transaction open for a client, so the port should share the sessions of
+`frontends/sqlite_sessions`, and not follow the relay.
+
+| Need | What exists |
+|---|---|
+| Queries and prepared statements | `MysqlReader.execute_query` and `describe_statement`. It has no snapshots, and refuses `SHOW`, `SET` and `@@` variables, which the port must answer. |
+| Clients' quoting | `standardize_sql` converts backticks, backslashes and double-quoted strings. |
+| Types and errors | `connection.Result.fields` has the server's descriptors, and `Refusal.detail` its error number. |
+| Insert ids | `LAST_INSERT_ID()` would read the shared connection, so the port must substitute the session's value. |
+| Places that assume no port | `MysqlSystem.has_sql_port`, the manifest's `sql_url`, `mysql_origins` in the load generator, and the routes of the differential generator |
