@@ -143,7 +143,7 @@ limits the apps and the largest fleet, was not measured. If the finished A does 
 | Role | Owns | Today's classes |
 |---|---|---|
 | Worker | Client and node connections, and its attempts as participant and as coordinator | `protocol/attempts/`, `contention/`, `transactions/`, `TrialRunner`, `Consensus`, `FailureDetector`, the front ends |
-| Sequencer | Locks, history, order, log, identifiers and idempotency keys; whatever concerns the whole node | `protocol/sequencer/`, `Fencing`, `Vouching`, `Delivery`, `membership/`, the standbys |
+| Sequencer | Locks, history, order, log, identifiers and idempotency keys; whatever concerns the whole node | `protocol/sequencer/`, `Fencing`, `StartupValidator`, `Delivery`, `membership/`, the standbys |
 | Applier | The replay of plain commits, the database's sync and the feed | The apply lane of `JobRunner` |
 
 | Request | Reply |

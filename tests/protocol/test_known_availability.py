@@ -8,8 +8,8 @@ from dejima.protocol.messages import Decision
 from dejima.verification.simulation.actions import IncrementCounter, UpdateItem
 from tests.protocol.scenarios import LayoutScenario
 from tests.protocol.test_disk_loss import deliver_lost_vote
+from tests.protocol.test_startup_validator import WITNESSES, commit_write, crash_nodes
 from tests.protocol.test_voided_votes import lose_vote
-from tests.protocol.test_vouching import WITNESSES, commit_write, crash_nodes
 
 RECOVERY_SECONDS = 30.0
 

@@ -105,9 +105,9 @@ def test_dependent_chunks_await_the_flag(is_filter_at_b):
 
 def test_path_through_a_group_that_the_relay_does_not_know():
     scenario = create_scenario("", share_columns("out", "secret", condition="is_public = 1"))
-    roster = scenario.nodes["b"].node._roster
-    groups = {name: group for name, group in roster.alliance.groups.items() if name != "ad"}
-    roster.alliance = structs.replace(roster.alliance, groups=groups)
+    membership_view = scenario.nodes["b"].node._membership_view
+    groups = {name: group for name, group in membership_view.alliance.groups.items() if name != "ad"}
+    membership_view.alliance = structs.replace(membership_view.alliance, groups=groups)
     check_secret_is_withheld(scenario)
 
 

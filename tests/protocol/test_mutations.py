@@ -106,7 +106,7 @@ def forget_prepared_attempts(original, ledger, records):
 @replace_method(Delivery, "handle_confirm")
 def acknowledge_after_own_apply(original, delivery, sender, confirm):
     original(delivery, sender, confirm)
-    if sender == delivery._roster.name:
+    if sender == delivery._membership_view.name:
         delivery._attempts._transactions.acknowledge_attempt((sender, confirm.number))
 
 

@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 
-from dejima.protocol.consensus.vouching import HEARTBEAT_SECONDS
+from dejima.protocol.consensus.startup_validator import HEARTBEAT_SECONDS
 from dejima.verification.simulation.run import Run, run_seed
 from dejima.verification.simulation.scale import measure_alliance
 

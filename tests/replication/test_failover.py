@@ -16,7 +16,7 @@ import httpx
 import psycopg
 import pytest
 
-from dejima.protocol.consensus.vouching import HEARTBEAT_SECONDS
+from dejima.protocol.consensus.startup_validator import HEARTBEAT_SECONDS
 from dejima.tools import postgresql
 from dejima.tools.manifest import RunDirectory
 from dejima.verification.history.faults.proxy import Proxy

@@ -8,7 +8,7 @@ To gate a feature on a level:
 - Give it new message and record types. A field that is appended to a released type would also be sent at
   the lower level.
 - If it has no key, make it depend on `Header.protocol_level` within an attempt, and elsewhere on
-  `Roster.protocol_level`.
+  `MembershipView.protocol_level`.
 """
 
 MIN_PROTOCOL_LEVEL = 3

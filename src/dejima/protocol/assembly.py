@@ -21,7 +21,7 @@ from dejima.protocol.consensus import witness_messages
 from dejima.protocol.consensus.consensus import Consensus
 from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.consensus.logged_delivery import LoggedDelivery
-from dejima.protocol.consensus.vouching import Vouching
+from dejima.protocol.consensus.startup_validator import StartupValidator
 from dejima.protocol.contention.coalescing import Coalescer
 from dejima.protocol.contention.delegation import ContentionRouter
 from dejima.protocol.contention.scheduler import Scheduler
@@ -38,8 +38,8 @@ from dejima.protocol.membership.absent_member_table import AbsentMemberTable
 from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.manager import Reconfiguration
 from dejima.protocol.membership.plan import Files
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.receipt_messages import ReceiptBatches, ReceiptRequest
 from dejima.protocol.receipt_port import ReceiptPort
 from dejima.protocol.recovery import RecoveredState
@@ -80,9 +80,11 @@ class PeerAssembly(AttemptHost):
     ) -> None:
         """The database must durably hold the commits up to `recovered.position`."""
         name = files.config.name
-        roster, clock = Roster(name, files.alliance), Clock(now)
+        membership_view, clock = MembershipView(name, files.alliance), Clock(now)
         suspended_members = recovered.suspension.list_suspended_members()
-        super().__init__(roster, clock, estimator, recovered.groups, suspended_members, recovered.position)
+        super().__init__(
+            membership_view, clock, estimator, recovered.groups, suspended_members, recovered.position
+        )
         outbox, locks, jobs, history, runner = (
             self._outbox,
             self._locks,
@@ -92,16 +94,18 @@ class PeerAssembly(AttemptHost):
         )
         links, detector, groups, view = self._links, self._detector, self._groups, self._view
         self._tracker = tracker = Tracker(clock, groups, scans)
-        self._fencing = fencing = Fencing(roster, clock, outbox, random, view, recovered)
-        self._consensus = consensus = Consensus(roster, clock, outbox, random, view, detector, fencing)
-        self._order = order = TimestampOrder(roster, clock, outbox, recovered.timestamp)
+        self._fencing = fencing = Fencing(membership_view, clock, outbox, random, view, recovered)
+        self._consensus = consensus = Consensus(
+            membership_view, clock, outbox, random, view, detector, fencing
+        )
+        self._order = order = TimestampOrder(membership_view, clock, outbox, recovered.timestamp)
         self._apply_queue = apply_queue = ApplyQueue(clock, outbox, jobs, history, order)
-        self.barrier = SnapshotBarrier(roster, outbox, fencing, groups, order, apply_queue)
-        self.receipts = ReceiptPort(roster, outbox, groups, apply_queue)
+        self.barrier = SnapshotBarrier(membership_view, outbox, fencing, groups, order, apply_queue)
+        self.receipts = ReceiptPort(membership_view, outbox, groups, apply_queue)
 
         digester = KeyDigester(idempotency_secret)
         self._digest_store = KeyDigestStore(
-            roster,
+            membership_view,
             clock,
             outbox,
             jobs,
@@ -114,10 +118,10 @@ class PeerAssembly(AttemptHost):
         self._key_recovery = KeyRecovery(clock, outbox, random, fencing, apply_queue, digester)
         self._lookup = lookup = ResultLookup(jobs, digester if fencing.first_identifier else None)
         self._transactions = transactions = TransactionTable(
-            roster, clock, outbox, locks, lookup, apply_queue, recovered.unacknowledged
+            membership_view, clock, outbox, locks, lookup, apply_queue, recovered.unacknowledged
         )
         self._attempts = attempts = LoggedAttemptTable(
-            roster,
+            membership_view,
             clock,
             outbox,
             locks,
@@ -136,16 +140,16 @@ class PeerAssembly(AttemptHost):
                 if missing_locks := estimator.list_missing_locks(record.locks, record.commit):
                     locks.grant(attempts.participations[record.attempt_id], missing_locks)
         self._delivery = delivery = LoggedDelivery(
-            roster, clock, outbox, random, detector, view, fencing, order, attempts, recovered
+            membership_view, clock, outbox, random, detector, view, fencing, order, attempts, recovered
         )
-        self._vouching = Vouching(
-            roster, clock, outbox, detector, fencing, groups, apply_queue, attempts, recovered
+        self._startup_validator = StartupValidator(
+            membership_view, clock, outbox, detector, fencing, groups, apply_queue, attempts, recovered
         )
         self._handlers: dict[str, MessageHandlers] = {}
         """By sender, for the nodes that have sent a message."""
         self._absent_members = AbsentMemberTable(clock, jobs, locks, runner, fencing, apply_queue)
         self._absences = AbsenceTracker(
-            roster,
+            membership_view,
             outbox,
             detector,
             groups,
@@ -157,28 +161,48 @@ class PeerAssembly(AttemptHost):
             self._handlers,
         )
         self._transfer = transfer = DeltaTransfer(clock, outbox, random, detector, groups, attempts)
-        chunk_trials = ChunkTrials(roster, jobs, history, locks, runner, tracker, transfer)
+        chunk_trials = ChunkTrials(membership_view, jobs, history, locks, runner, tracker, transfer)
         speculator = Speculator(
             clock, outbox, fencing, locks, runner, tracker, attempts, transfer, chunk_trials
         )
-        large_trials = LargeTrials(roster, outbox, estimator, chunk_trials, speculator, groups)
+        large_trials = LargeTrials(membership_view, outbox, estimator, chunk_trials, speculator, groups)
         self._resolver = Resolver(
-            roster, clock, outbox, detector, fencing, consensus, order, transactions, attempts, delivery
+            membership_view,
+            clock,
+            outbox,
+            detector,
+            fencing,
+            consensus,
+            order,
+            transactions,
+            attempts,
+            delivery,
         )
         self._assemble_roles(random, large_trials, transactions.by_ticket, tracker, None)
         hot_keys, participant, coordinator = self._hot_keys, self._participant, self._coordinator
         self._resolver.participant = participant
         self._backlog.unapplied_commits = apply_queue.queue
-        retries = RetryTable(roster, clock, outbox, detector, locks, transactions, delivery)
+        retries = RetryTable(membership_view, clock, outbox, detector, locks, transactions, delivery)
         coalescer = Coalescer(
-            roster, clock, outbox, estimator, locks, hot_keys, transactions, retries, coordinator, delivery
+            membership_view,
+            clock,
+            outbox,
+            estimator,
+            locks,
+            hot_keys,
+            transactions,
+            retries,
+            coordinator,
+            delivery,
         )
-        participant.add_transferred_steps = Tickets(roster, locks, attempts, coordinator, coalescer).add_steps
+        participant.add_transferred_steps = Tickets(
+            membership_view, locks, attempts, coordinator, coalescer
+        ).add_steps
         self._scheduler = Scheduler(
-            roster, clock, estimator, hot_keys, transactions, retries, coordinator, coalescer, runner
+            membership_view, clock, estimator, hot_keys, transactions, retries, coordinator, coalescer, runner
         )
         self._clients = clients = ClientRequests(
-            roster,
+            membership_view,
             clock,
             outbox,
             detector,
@@ -189,17 +213,17 @@ class PeerAssembly(AttemptHost):
             digester,
             self._consensus,
         )
-        self._reservations = Reservations(roster, clock, outbox, random, detector, locks, attempts)
+        self._reservations = Reservations(membership_view, clock, outbox, random, detector, locks, attempts)
         self._reservation_host = ReservationHost(clock, outbox, detector)
         self._sessions = Sessions(
-            roster, clock, outbox, jobs, history, locks, runner, order, clients, self._reservations
+            membership_view, clock, outbox, jobs, history, locks, runner, order, clients, self._reservations
         )
-        self._turns = TurnHost(roster, clock, outbox, detector, order)
+        self._turns = TurnHost(membership_view, clock, outbox, detector, order)
 
         def create_queue(host: str) -> TurnQueue:
             return TurnQueue(
                 host,
-                roster,
+                membership_view,
                 clock,
                 outbox,
                 detector,
@@ -213,10 +237,20 @@ class PeerAssembly(AttemptHost):
             )
 
         self._router = ContentionRouter(
-            roster, clock, outbox, random, jobs, detector, groups, order, transactions, hot_keys, create_queue
+            membership_view,
+            clock,
+            outbox,
+            random,
+            jobs,
+            detector,
+            groups,
+            order,
+            transactions,
+            hot_keys,
+            create_queue,
         )
         self.reconfiguration = Reconfiguration(
-            roster,
+            membership_view,
             clock,
             outbox,
             random,
@@ -241,7 +275,7 @@ class PeerAssembly(AttemptHost):
             self._digest_store.record_earlier_members,
             recovered.suspension,
         )
-        deferrer = RefusalDeferrer(roster, clock, detector, groups, transactions)
+        deferrer = RefusalDeferrer(membership_view, clock, detector, groups, transactions)
         transactions.defer_refusal = deferrer.defer_refusal
         self.reconfiguration.suspensions.epochs.listeners.append(deferrer.record_epochs)
         groups.suspension_listeners.append(self._router.clear_routes)
@@ -271,8 +305,8 @@ class PeerAssembly(AttemptHost):
         self.workers.connect_peer(self._handlers[name], self._witness_handlers, self._dispatch_message)
 
     def _assemble_sequencer(self) -> None:
-        roster, clock, outbox, fencing, consensus = (
-            self._roster,
+        membership_view, clock, outbox, fencing, consensus = (
+            self._membership_view,
             self._clock,
             self._outbox,
             self._fencing,
@@ -280,10 +314,10 @@ class PeerAssembly(AttemptHost):
         )
         attempts, delivery, participant = self._attempts, self._delivery, self._participant
         router = AttemptRouter(
-            roster, self._estimator, fencing, self._groups, attempts, participant, delivery
+            membership_view, self._estimator, fencing, self._groups, attempts, participant, delivery
         )
         self._request_server = RequestServer(
-            roster,
+            membership_view,
             clock,
             outbox,
             self._links,
@@ -298,7 +332,7 @@ class PeerAssembly(AttemptHost):
             self._needs_all_trials,
         )
         self.workers = Sequencer(
-            roster,
+            membership_view,
             clock,
             outbox,
             self._detector,
@@ -371,9 +405,9 @@ class PeerAssembly(AttemptHost):
             messages.Delegate: self._router.handle_delegate,
             messages.DelegateReply: self._router.handle_reply,
             **self.reconfiguration.create_handlers(),
-            witness_messages.Heartbeat: self._vouching.handle_heartbeat,
-            recovery_messages.VouchRequest: self._vouching.handle_request,
-            recovery_messages.VouchReply: self._vouching.handle_reply,
+            witness_messages.Heartbeat: self._startup_validator.handle_heartbeat,
+            recovery_messages.VouchRequest: self._startup_validator.handle_request,
+            recovery_messages.VouchReply: self._startup_validator.handle_reply,
             recovery_messages.KeyDigestRequest: self._digest_store.handle_request,
             recovery_messages.KeyDigestReply: self._key_recovery.handle_reply,
             ReceiptBatches: self.receipts.handle_message,
@@ -403,9 +437,9 @@ class PeerAssembly(AttemptHost):
         }
 
     def _find_handler(self, sender: str, message_type: type) -> Callable[[str, Any], None]:
-        alliance = self._roster.alliance
+        alliance = self._membership_view.alliance
         if sender in alliance.peers:
-            self._handlers[sender] = self._handlers[self._roster.name]
+            self._handlers[sender] = self._handlers[self._membership_view.name]
         elif sender in alliance.witness_locations:
             self._handlers[sender] = self._witness_handlers
         if message_type not in self._handlers.get(sender, ()):

@@ -33,8 +33,8 @@ from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.absence_avoidance import AbsenceAvoider
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord
 from dejima.protocol.sequencer.history import CommitHistory
@@ -57,28 +57,28 @@ class AttemptHost:
 
     def __init__(
         self,
-        roster: Roster,
+        membership_view: MembershipView,
         clock: Clock,
         estimator: LockEstimator,
         group_records: dict[str, GroupRecord],
         suspended_members: frozenset[str],
         position: int,
     ) -> None:
-        self._roster = roster
+        self._membership_view = membership_view
         self._clock = clock
         self._estimator = estimator
-        self._outbox = outbox = Outbox(roster.name)
+        self._outbox = outbox = Outbox(membership_view.name)
         self._locks = LockTable()
         self._jobs = JobQueue(outbox)
         self._history = CommitHistory(position)
         self._runner = TrialRunner(clock, outbox, self._jobs, self._history, self._locks, estimator)
         self._links, self._detector = self._create_monitors()
-        self._groups = Groups(roster, outbox, group_records, suspended_members)
-        self._view = WitnessView(roster, self._detector)
+        self._groups = Groups(membership_view, outbox, group_records, suspended_members)
+        self._view = WitnessView(membership_view, self._detector)
 
     def _create_monitors(self) -> tuple[LinkMonitor, FailureDetector]:
-        links = LinkMonitor(self._roster, self._clock, self._outbox)
-        return links, FailureDetector(self._roster, self._clock, self._outbox, links)
+        links = LinkMonitor(self._membership_view, self._clock, self._outbox)
+        return links, FailureDetector(self._membership_view, self._clock, self._outbox, links)
 
     def _assemble_roles(
         self,
@@ -88,8 +88,8 @@ class AttemptHost:
         tracker: Tracker | None,
         sequencer: RemoteSequencer | None,
     ) -> None:
-        roster, clock, outbox, locks, runner = (
-            self._roster,
+        membership_view, clock, outbox, locks, runner = (
+            self._membership_view,
             self._clock,
             self._outbox,
             self._locks,
@@ -102,14 +102,16 @@ class AttemptHost:
             self._attempts,
             self._delivery,
         )
-        self._hot_keys = hot_keys = HotKeys(roster, clock)
-        steps, round_grants = StepBuilder(roster, delegated_writes), RoundGrants(outbox)
+        self._hot_keys = hot_keys = HotKeys(membership_view, clock)
+        steps, round_grants = StepBuilder(membership_view, delegated_writes), RoundGrants(outbox)
         trials = AttemptTrials(
             outbox, self._estimator, locks, runner, tracker, steps, self._absences, groups, sequencer
         )
-        self._ranges = ranges = ClaimedRanges(roster, clock, outbox, self._estimator, locks, runner, attempts)
+        self._ranges = ranges = ClaimedRanges(
+            membership_view, clock, outbox, self._estimator, locks, runner, attempts
+        )
         executor = Executor(
-            roster,
+            membership_view,
             clock,
             self._history,
             runner,
@@ -124,14 +126,24 @@ class AttemptHost:
             trials,
             large_trials,
             Stager(clock, self._jobs, runner),
-            Propagator(roster, outbox, random, groups, steps, trials, self._transfer, round_grants),
+            Propagator(membership_view, outbox, random, groups, steps, trials, self._transfer, round_grants),
         )
-        self._backlog = BacklogMonitor(roster, clock, outbox, runner, attempts)
+        self._backlog = BacklogMonitor(membership_view, clock, outbox, runner, attempts)
         self._participant = Participant(
-            roster, clock, outbox, detector, links, fencing, groups, order, attempts, executor, self._backlog
+            membership_view,
+            clock,
+            outbox,
+            detector,
+            links,
+            fencing,
+            groups,
+            order,
+            attempts,
+            executor,
+            self._backlog,
         )
         self._coordinator = Coordinator(
-            roster,
+            membership_view,
             clock,
             outbox,
             detector,
@@ -150,7 +162,7 @@ class AttemptHost:
             self._absences,
         )
         self._range_scheduler = RangeScheduler(
-            roster, clock, outbox, random, order, ranges, attempts, self._coordinator, delivery
+            membership_view, clock, outbox, random, order, ranges, attempts, self._coordinator, delivery
         )
 
     def _create_attempt_handlers(self) -> MessageHandlers:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import TICK_SECONDS, Clock
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import AdmissionLimit
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.trial_runner import TrialRunner
@@ -243,7 +243,7 @@ class BacklogController:
 class BacklogMonitor:
     """Samples the process at each tick, and sends its limit to all neighbors and to this peer itself."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _runner: TrialRunner
@@ -252,7 +252,7 @@ class BacklogMonitor:
     def __post_init__(self) -> None:
         self.process_index = 0
         self.unapplied_commits: Sized = ()
-        max_delay_seconds = self._roster.alliance.settings.max_queue_delay_ms / 1000
+        max_delay_seconds = self._membership_view.alliance.settings.max_queue_delay_ms / 1000
         self._controller = BacklogController(
             max_delay_seconds, lambda: len(self._list_origins()), self._clock.now
         )
@@ -289,6 +289,9 @@ class BacklogMonitor:
 
     def _list_origins(self) -> list[str]:
         """Omit a wide group: a connection to each of its members would cost more than its writes do."""
-        name, groups = self._roster.name, self._roster.alliance.get_groups(self._roster.name).values()
+        name, groups = (
+            self._membership_view.name,
+            self._membership_view.alliance.get_groups(self._membership_view.name).values(),
+        )
         members = {member for group in groups if not group.is_wide for member in group.members}
-        return sorted((members & self._roster.listed_peers) | {name})
+        return sorted((members & self._membership_view.listed_peers) | {name})

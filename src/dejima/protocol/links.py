@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from statistics import median
 
 from dejima.protocol.clock import STALL_SECONDS, Clock
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Ping, Pong
 from dejima.protocol.outbox import Outbox
 
@@ -46,12 +46,14 @@ class _Link:
 
 
 class LinkMonitor:
-    def __init__(self, roster: Roster, clock: Clock, outbox: Outbox) -> None:
-        self._roster = roster
+    def __init__(self, membership_view: MembershipView, clock: Clock, outbox: Outbox) -> None:
+        self._membership_view = membership_view
         self._clock = clock
         self._outbox = outbox
-        self._witnesses = roster.alliance.witness_sets[roster.alliance.peers[roster.name]]
-        self._unreachable_seconds = roster.alliance.settings.unreachable_timeout_ms / 1000
+        self._witnesses = membership_view.alliance.witness_sets[
+            membership_view.alliance.peers[membership_view.name]
+        ]
+        self._unreachable_seconds = membership_view.alliance.settings.unreachable_timeout_ms / 1000
         self._witness_seconds = dict.fromkeys(self._witnesses, 0.0)
         """The latest round-trip time to each. The shortest is what this peer's own link allows."""
         self._watched: dict[str, _Link] = {}
@@ -130,7 +132,7 @@ class LinkMonitor:
 
     def _may_watch(self, node: str) -> bool:
         """The pings of a whole wide group would keep a slow node slow."""
-        return not self._roster.is_distant(node)
+        return not self._membership_view.is_distant(node)
 
     def _record_old_delta(self, node: str, seconds: float) -> None:
         self.record_demand()

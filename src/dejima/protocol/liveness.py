@@ -6,13 +6,13 @@ from dataclasses import dataclass
 from dejima.config.model import FAILOVER_TIMEOUT_SECONDS
 from dejima.protocol.clock import TICK_SECONDS, Clock
 from dejima.protocol.links import LinkMonitor
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Ping, Pong
 from dejima.protocol.outbox import Outbox
 
 _PING_INTERVAL_TICKS = 5
 _DISTANT_INTERVAL_TICKS = 100
-"""Between the pings of a distant node for which nothing waits. See `Roster.is_distant`."""
+"""Between the pings of a distant node for which nothing waits. See `MembershipView.is_distant`."""
 _FAILOVER_TICKS = round(FAILOVER_TIMEOUT_SECONDS / TICK_SECONDS)
 _PROBE_GAP_TICKS = 3
 """Between a pong and the next probe. Otherwise a busy node gets a ping per tick from everyone who waits."""
@@ -34,13 +34,13 @@ class _Probe:
 class FailureDetector:
     """Only a pong proves a node healthy, because other messages do not show that it can receive."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _links: LinkMonitor
 
     def __post_init__(self) -> None:
-        settings = self._roster.alliance.settings
+        settings = self._membership_view.alliance.settings
         self.timeout_ticks = round(settings.unreachable_timeout_ms / 1000 / TICK_SECONDS)
         self.seal_ticks = round(settings.seal_timeout_ms / 1000 / TICK_SECONDS)
         self.probes: dict[str, _Probe] = {}
@@ -75,7 +75,7 @@ class FailureDetector:
         if includes_distant := self._clock.now >= self._distant_ping_time:
             self._distant_ping_time = self._clock.now + _DISTANT_INTERVAL_TICKS * TICK_SECONDS
         for node in self.list_unreachable() if self.unprobed else ():
-            if node not in self.probes and (includes_distant or not self._roster.is_distant(node)):
+            if node not in self.probes and (includes_distant or not self._membership_view.is_distant(node)):
                 self._outbox.send(node, Ping(self._clock.now))
 
     def probe_members(self, group_names: Iterable[str]) -> None:
@@ -83,7 +83,7 @@ class FailureDetector:
 
         Of a wide group, take only the next members in a ring, so that not all connect to each other.
         """
-        name, groups = self._roster.name, self._roster.alliance.groups
+        name, groups = self._membership_view.name, self._membership_view.alliance.groups
         for group in filter(None, map(groups.get, group_names)):
             members = group.members
             if group.is_wide:
@@ -115,7 +115,7 @@ class FailureDetector:
         return {node: tick - probe.first_ping_tick for node, probe in self.probes.items() if node in nodes}
 
     def _list_nodes(self) -> set[str]:
-        return self._roster.listed_peers | self._roster.alliance.witness_locations.keys()
+        return self._membership_view.listed_peers | self._membership_view.alliance.witness_locations.keys()
 
     def is_suspected(self, node: str, allowance_ticks: int = 0) -> bool:
         """Probe `node` with the short, adaptive timeout that suits actions which cost only a retry."""
@@ -144,7 +144,9 @@ class FailureDetector:
             del self.unreachable[node], self.probes[node]
 
     def _get_probe_lifetime(self, node: str) -> int:
-        is_evicted = node in self._roster.alliance.peers and node not in self._roster.listed_peers
+        is_evicted = (
+            node in self._membership_view.alliance.peers and node not in self._membership_view.listed_peers
+        )
         return _EVICTED_PROBE_LIFETIME_TICKS if is_evicted else _PROBE_LIFETIME_TICKS
 
     def _handle_tick(self) -> None:
@@ -156,13 +158,18 @@ class FailureDetector:
                     self.unprobed.add(node)
                 continue
             silence_ticks = tick - probe.first_ping_tick
-            failover_ticks = _FAILOVER_TICKS if node in self._roster.alliance.standby_addresses else 0
+            failover_ticks = (
+                _FAILOVER_TICKS if node in self._membership_view.alliance.standby_addresses else 0
+            )
             if silence_ticks >= self.timeout_ticks + self._clock.slack_ticks + failover_ticks:
                 self.unreachable.setdefault(node, False)
             is_silent = silence_ticks >= self.timeout_ticks // 3 + self._clock.slack_ticks
             if failover_ticks and is_silent and node not in self.unreachable:
                 self._clock.standby_wait_time = self._clock.now
-            is_rare = tick - probe.last_demand_tick > _PING_INTERVAL_TICKS and self._roster.is_distant(node)
+            is_rare = (
+                tick - probe.last_demand_tick > _PING_INTERVAL_TICKS
+                and self._membership_view.is_distant(node)
+            )
             interval_ticks = _DISTANT_INTERVAL_TICKS if is_rare else _PING_INTERVAL_TICKS
             if silence_ticks % (interval_ticks + self._clock.slack_ticks // 4) == 0:
                 self._outbox.send(node, Ping(self._clock.now))

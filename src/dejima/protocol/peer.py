@@ -42,7 +42,7 @@ class Peer(PeerAssembly):
     @property
     def alliance(self) -> Alliance:
         """With this peer's groups as they are in effect."""
-        return self._roster.alliance
+        return self._membership_view.alliance
 
     def install_files(self, files: Files, recovered: RecoveredState) -> Procedure[None]:
         """Compile the rules that are in effect. Raise `ConfigurationError` if that fails."""
@@ -56,7 +56,7 @@ class Peer(PeerAssembly):
 
     def set_protocol_level(self, level: int) -> None:
         """Tell the level that is in effect, before any message of that level is passed in."""
-        self._roster.protocol_level = level
+        self._membership_view.protocol_level = level
 
     def set_retention_clock(self, read_time: Callable[[], float]) -> None:
         """Tell by which clock the database expires results, unless it is the wall time."""
@@ -103,7 +103,7 @@ class Peer(PeerAssembly):
         self._detector.end_probe_gaps()
         self._detector.probe_members(self._groups.states)
         refused_peers = self._transactions.unreachable_peers
-        for node in (*self._view.home_witnesses, *sorted(refused_peers & self._roster.listed_peers)):
+        for node in (*self._view.home_witnesses, *sorted(refused_peers & self._membership_view.listed_peers)):
             self._detector.probe_node(node)
         refused_peers.clear()
 
@@ -112,7 +112,7 @@ class Peer(PeerAssembly):
         return partial(self._detector.has_undecided_probe, self._clock.tick)
 
     def is_ready(self) -> bool:
-        return self._vouching.is_started and not self._fencing.fence_reason
+        return self._startup_validator.is_started and not self._fencing.fence_reason
 
     def refuse_new_attempts(self, refusal: Refusal | None) -> None:
         self._participant.refusal = refusal
@@ -146,14 +146,14 @@ class Peer(PeerAssembly):
         if now != clock.wall_time:
             clock.set_time(now)
         if self._fencing.fence_reason:
-            self._vouching.release_requests()
+            self._startup_validator.release_requests()
             self._lookup.abandon_lookups()
             self._transactions.abandon_transactions()
             if workers.attached:
                 workers.update_workers()
         else:
             self._run_until_idle()
-            if clock.now >= clock.due_time or clock.now >= self._vouching.heartbeat_time:
+            if clock.now >= clock.due_time or clock.now >= self._startup_validator.heartbeat_time:
                 self._run_timers()
             while self._unlogged_prepared_ids and self._should_discard_unlogged():
                 self._jobs.submit_job(DiscardPrepared(self._unlogged_prepared_ids.pop()), lambda _: None)
@@ -173,8 +173,8 @@ class Peer(PeerAssembly):
     def _run_timers(self) -> None:
         if self._clock.now >= self._delivery.trim_alarm.time:
             self._delivery.handle_trim_alarm()
-        if self._clock.now >= self._vouching.heartbeat_time:
-            self._vouching.send_heartbeats()
+        if self._clock.now >= self._startup_validator.heartbeat_time:
+            self._startup_validator.send_heartbeats()
             self._detector.ping_unprobed()
             self.reconfiguration.suspensions.handle_heartbeat()
         if self._clock.run_timers():
@@ -184,7 +184,7 @@ class Peer(PeerAssembly):
         return (
             math.inf
             if self._fencing.fence_reason
-            else self._clock.compute_deadline(self._vouching.heartbeat_time)
+            else self._clock.compute_deadline(self._startup_validator.heartbeat_time)
         )
 
     def has_timer(self) -> bool:
@@ -213,7 +213,7 @@ class Peer(PeerAssembly):
 
     def _run_until_idle(self) -> None:
         """Run every internal work queue until all are empty or wait for an event."""
-        name, loopback = self._roster.name, self._outbox.loopback
+        name, loopback = self._membership_view.name, self._outbox.loopback
         locks, transactions, voters = self._locks, self._transactions, self._attempts.pending_voters
         decided, unapplied = self._order.decided, self._apply_queue.queue
         while True:
@@ -224,7 +224,7 @@ class Peer(PeerAssembly):
                 self._attempts.apply_decided()
             if locks.woken or locks.blocked:
                 self._handle_lock_events()
-            if transactions.runnable and self._vouching.is_started:
+            if transactions.runnable and self._startup_validator.is_started:
                 self._scheduler.start_runnable()
             queued_count = len(transactions.runnable)
             if transactions.contended:
@@ -247,7 +247,7 @@ class Peer(PeerAssembly):
 
     def _handle_batch_vote(self, participation: ParticipantState) -> None:
         batch = participation.header.batch
-        if batch is not None and batch.host == self._roster.name and participation.execution:
+        if batch is not None and batch.host == self._membership_view.name and participation.execution:
             self._turns.handle_execution(participation.attempt_id, participation.cascade.checksums)
 
     def _wound_owner(self, holder: LockOwner) -> None:
@@ -273,7 +273,9 @@ class Peer(PeerAssembly):
             self._submit_request(request, reply, refusal)
         else:
             deadline = self._clock.now + request.timeout_seconds
-            self._vouching.defer_request(deadline, partial(self._submit_request, request, reply, refusal))
+            self._startup_validator.defer_request(
+                deadline, partial(self._submit_request, request, reply, refusal)
+            )
 
     def _submit_request(
         self, request: TransactionRequest, reply: ReplyCallback, refusal: Refusal | None
@@ -364,13 +366,13 @@ class Peer(PeerAssembly):
     def _get_state(self) -> str:
         if self._fencing.fence_reason:
             return "fenced"
-        if not self._vouching.is_started:
+        if not self._startup_validator.is_started:
             return "resynchronizing" if self._fencing.is_resynchronizing else "starting"
         return "ready"
 
     def _create_not_ready_outcome(self, idempotency_key: str | None = None) -> Outcome:
         """A lost part of the log may hold a commit of the key, so a refusal could be false."""
-        name, reason = self._roster.name, self._fencing.fence_reason
+        name, reason = self._membership_view.name, self._fencing.fence_reason
         message = f"peer {name} is {self._get_state()}" + (reason and f" ({reason})")
         if idempotency_key is None:
             return Outcome(Status.UNAVAILABLE, error=Refusal(Status.UNAVAILABLE, "not_ready", message, name))

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from dejima.engine.interface import Commit, ReceiptRow
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.receipt_messages import ReceiptMessage
 from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
@@ -17,7 +17,7 @@ MAX_INBOX_MESSAGE_COUNT = 16_384
 
 @dataclass(eq=False)
 class ReceiptPort:
-    _roster: Roster
+    _membership_view: MembershipView
     _outbox: Outbox
     _groups: Groups
     _apply_queue: ApplyQueue
@@ -38,7 +38,7 @@ class ReceiptPort:
         self.on_message()
 
     def send_message(self, member: str, message: ReceiptMessage) -> None:
-        if member in self._roster.listed_peers:
+        if member in self._membership_view.listed_peers:
             self._outbox.send(member, message)
 
     def store_rows(self, rows: list[ReceiptRow], on_stored: Callable[[], None]) -> None:

@@ -34,7 +34,7 @@ from dejima.frontends.postgresql_relay.hot_rows import HotRowWriter
 from dejima.frontends.postgresql_relay.indexes import capture_index_command
 from dejima.frontends.postgresql_relay.lifecycle import Event
 from dejima.frontends.postgresql_relay.pooled_settings import takes_snapshot
-from dejima.frontends.postgresql_relay.prepared import Execution, Prepared, PreparedStatements
+from dejima.frontends.postgresql_relay.prepared import PortalExecution, Prepared, PreparedStatements
 from dejima.frontends.postgresql_relay.set_sequences import SetSequenceLogger
 from dejima.frontends.postgresql_relay.state import SessionState
 from dejima.frontends.postgresql_relay.transaction import Transaction, refuse_shared_write
@@ -125,7 +125,7 @@ class Dispatcher:
                     return await self.statements.send_command(command, prepared)
             elif transaction.is_interactive():
                 return await transaction.run_ordinary_statement(
-                    Execution(command, prepared, statement, [], [])
+                    PortalExecution(command, prepared, statement, [], [])
                 )
         elif transaction is None and self._answer_without_backend(command, statement, is_alone=is_alone):
             return
@@ -179,7 +179,9 @@ class Dispatcher:
             await self.statements.check_failed_portal(command)
             await self.statements.send_command(command, prepared)
         else:
-            await self._run_statement(Execution(command, prepared, statement, [], []), is_alone=is_alone)
+            await self._run_statement(
+                PortalExecution(command, prepared, statement, [], []), is_alone=is_alone
+            )
         if next_keys:
             await self._run_key_check(partial(drawn_keys.check_sequences, next_keys))
         if (transaction := self.transaction) is None:
@@ -407,7 +409,7 @@ class Dispatcher:
             self._state.database.planner.plan_statement(prepared.statement, frozenset())
         return prepared
 
-    async def _run_statement(self, execution: Execution, *, is_alone: bool) -> None:
+    async def _run_statement(self, execution: PortalExecution, *, is_alone: bool) -> None:
         command, statement, state = execution.command, execution.statement, self._state
         if statement.holds_cursor and command.sql is not None and self._has_write_token:
             is_only_use = (
@@ -477,7 +479,7 @@ class Dispatcher:
         if command.execution and not (statement.is_plain_query or statement.kind in _ENDING_KINDS):
             await self._record_statement(execution)
 
-    async def _provide_shared_tables(self, execution: Execution) -> None:
+    async def _provide_shared_tables(self, execution: PortalExecution) -> None:
         statement, shared_tables = execution.statement, self._state.database.shared_tables
         if self.transaction is not None and self._backend.status != wire.IDLE:
             self.transaction.locks.get_position()
@@ -500,7 +502,7 @@ class Dispatcher:
                 return
         await self._state.views.define_names(statement.shared_tables)
 
-    async def _check_statement(self, execution: Execution) -> None:
+    async def _check_statement(self, execution: PortalExecution) -> None:
         """Apply the guards, inform the transaction, and add the calls that precede the statement."""
         statement, state, transaction = execution.statement, self._state, self.transaction
         if not self._has_write_token:
@@ -535,7 +537,7 @@ class Dispatcher:
             if statement.kind is not Kind.DATA or statement.assignments or statement.has_effect:
                 transaction.has_tcp_timeout = False
 
-    async def _run_control_statement(self, transaction: Transaction, execution: Execution) -> None:
+    async def _run_control_statement(self, transaction: Transaction, execution: PortalExecution) -> None:
         command, statement = execution.command, execution.statement
         lacks_block = transaction.lifecycle.is_implicit() and (
             statement.block_command or statement.kind in _ENDING_KINDS
@@ -564,7 +566,7 @@ class Dispatcher:
             transaction.locks.get_position()
         await self.statements.send_command(command, execution.prepared, execution.calls)
 
-    async def _record_statement(self, execution: Execution) -> None:
+    async def _record_statement(self, execution: PortalExecution) -> None:
         """Follow what a successful statement did to the session."""
         statement, state = execution.statement, self._state
         if values := state.pooled_settings.find_reset_values(statement):
@@ -600,7 +602,7 @@ class Dispatcher:
             )
         )
 
-    async def _begin_explicitly(self, execution: Execution) -> None:
+    async def _begin_explicitly(self, execution: PortalExecution) -> None:
         transaction = self.transaction or self.begin_transaction()
         transaction.add_command(execution)
         if modes := execution.statement.transaction_modes:

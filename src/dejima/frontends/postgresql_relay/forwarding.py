@@ -14,7 +14,7 @@ from dejima.frontends.postgresql_relay.channel import MAX_DEFERRAL_SECONDS, Chan
 from dejima.frontends.postgresql_relay.commands import Command, Request, has_separator, match_usual_command
 from dejima.frontends.postgresql_relay.dispatch import Dispatcher
 from dejima.frontends.postgresql_relay.lifecycle import Event
-from dejima.frontends.postgresql_relay.prepared import Execution, Prepared
+from dejima.frontends.postgresql_relay.prepared import PortalExecution, Prepared
 from dejima.frontends.postgresql_relay.state import SessionState
 from dejima.frontends.postgresql_relay.transaction import Transaction
 from dejima.runtime.service import SessionService
@@ -71,7 +71,7 @@ class Forwarder:
             transaction.lifecycle.advance_block(Event.COMMIT)
             await self._channel.finish_relay()
             return await dispatcher.end_explicitly(transaction, is_chained=False)
-        transaction.begin_relay(execution := Execution(command, prepared, prepared.statement, [], []))
+        transaction.begin_relay(execution := PortalExecution(command, prepared, prepared.statement, [], []))
         await self._channel.finish_relay()
         self._end_relay(
             transaction,
@@ -182,10 +182,14 @@ class Forwarder:
         transaction.locks.snapshot_position = self._snapshot_position
         transaction.end_request()
         for command, prepared, response in block:
-            transaction.begin_relay(execution := Execution(command, prepared, prepared.statement, [], []))
+            transaction.begin_relay(
+                execution := PortalExecution(command, prepared, prepared.statement, [], [])
+            )
             self._end_relay(transaction, execution, response)
 
-    def _end_relay(self, transaction: Transaction, execution: Execution, response: bytes | None) -> None:
+    def _end_relay(
+        self, transaction: Transaction, execution: PortalExecution, response: bytes | None
+    ) -> None:
         portals = self._dispatcher.statements.portals
         if execution.command.is_simple:
             portals.pop(b"", None)

@@ -18,7 +18,7 @@ from dejima.frontends.postgresql_relay.channel import Channel
 from dejima.frontends.postgresql_relay.commands import decode_parameters, get_result_formats, unpack_type_oids
 from dejima.frontends.postgresql_relay.commit import Committer
 from dejima.frontends.postgresql_relay.idempotency import is_transcript
-from dejima.frontends.postgresql_relay.prepared import Execution, PreparedStatements
+from dejima.frontends.postgresql_relay.prepared import PortalExecution, PreparedStatements
 from dejima.frontends.postgresql_relay.state import SessionState
 from dejima.model.transactions import Statement, Status, TransactionRequest
 from dejima.runtime.service import SessionService
@@ -46,7 +46,7 @@ class HotRowWriter:
         self._statements = statements
         self._committer = committer
 
-    async def try_write(self, execution: Execution) -> bool:
+    async def try_write(self, execution: PortalExecution) -> bool:
         """Commit `execution` and send its response, or return False if it must run in the backend."""
         if execution.statement.keyword not in _TAGS:
             return False
@@ -80,7 +80,7 @@ class HotRowWriter:
         backend.discard_output(start)
         return False
 
-    async def _needs_trial(self, execution: Execution, key: str) -> bool:
+    async def _needs_trial(self, execution: PortalExecution, key: str) -> bool:
         statement, state = execution.statement, self._state
         is_contended = state.database.planner.is_contended(statement, time.monotonic())
         if not (is_contended or key):
@@ -96,7 +96,9 @@ class HotRowWriter:
         # The key's first use may have been a trial. Once that has committed, nothing runs again.
         return is_equivalent or (outcome.status is Status.COMMITTED and self._backend.codec == "utf-8")
 
-    def _translate_statement(self, execution: Execution, type_oids: tuple[int, ...]) -> Statement | None:
+    def _translate_statement(
+        self, execution: PortalExecution, type_oids: tuple[int, ...]
+    ) -> Statement | None:
         """Return the statement with named parameters, or None if a value or a token has no equivalent."""
         values = decode_parameters(execution.command, ValueDecoder(frozenset(), "utf-8"), type_oids)
         values = [str(value) if type(value) is date else value for value in values]

@@ -18,7 +18,7 @@ from dejima.frontends import limits
 from dejima.frontends.pgwire.errors import check_limit
 from dejima.frontends.postgresql_relay.channel import Channel
 from dejima.frontends.postgresql_relay.locking import TransactionLocks
-from dejima.frontends.postgresql_relay.prepared import Execution, PreparedStatements
+from dejima.frontends.postgresql_relay.prepared import PortalExecution, PreparedStatements
 from dejima.frontends.postgresql_relay.state import Modes
 from dejima.model.changes import EXCLUSIVE, LockSet
 from dejima.protocol.sequencer.locks import PEER_LOCK
@@ -63,7 +63,9 @@ class Migration:
         self._has_unrecorded_rows = False
         """It has changed rows of an unmanaged table that only the backend can commit."""
 
-    async def execute_ddl(self, execution: Execution, modes: Modes, setting_names: Iterable[str]) -> None:
+    async def execute_ddl(
+        self, execution: PortalExecution, modes: Modes, setting_names: Iterable[str]
+    ) -> None:
         """`setting_names` are those that the client has set."""
         if execution.values or not modes.temporary_names.isdisjoint(execution.statement.names):
             raise build_unsupported_error(
@@ -148,7 +150,7 @@ class Migration:
         sql = replace_clock_defaults(sql, (literal or b"").decode())
         return f"{sql}\n;{recording.decode_text(defaults)}"
 
-    async def execute_statement(self, execution: Execution, modes: Modes) -> None:
+    async def execute_statement(self, execution: PortalExecution, modes: Modes) -> None:
         """Run a statement other than DDL. Lock plans describe the old schema, so it locks whole tables."""
         statement, planner = execution.statement, self._database.planner
         if not statement.targets.isdisjoint(statement.shared_tables | modes.temporary_names):
@@ -195,7 +197,7 @@ class Migration:
         if await self._channel.run_calls(*self._backend.wrap_in_peer_role(call)):
             raise build_unsupported_error("a transaction with DDL cannot run a function that notifies")
 
-    async def _record_unmanaged_writes(self, execution: Execution) -> bool:
+    async def _record_unmanaged_writes(self, execution: PortalExecution) -> bool:
         """Return False unless the statement uses only unmanaged tables, and changes only those that it names.
 
         Its rows are recorded, because a later statement may still need the migration.
@@ -252,7 +254,7 @@ class Migration:
         check_limit("migration_length", len(script), limits.MAX_REQUEST_BYTES)
         return script
 
-    async def _send_command(self, execution: Execution) -> bool:
+    async def _send_command(self, execution: PortalExecution) -> bool:
         """Return whether the statement changed rows of a managed table."""
         try:
             await self._statements.send_command(execution.command, execution.prepared, execution.calls)

@@ -50,7 +50,7 @@ class Prepared(Struct, eq=False):
     """The server's statement includes the definitions of shared tables."""
 
 
-class Execution(Struct, gc=False):
+class PortalExecution(Struct, gc=False):
     command: Command
     prepared: Prepared
     statement: SessionStatement
@@ -199,7 +199,7 @@ class PreparedStatements:
         return self._statements.get(name) is prepared
 
     async def decode_arguments(
-        self, execution: Execution, database: SessionDatabase, on_snapshot: Callable[[], object] | None
+        self, execution: PortalExecution, database: SessionDatabase, on_snapshot: Callable[[], object] | None
     ) -> list[Any]:
         """Return the values that `execution` binds. `on_snapshot` precedes any request for their types.
 

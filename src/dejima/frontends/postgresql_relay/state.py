@@ -17,7 +17,7 @@ from dejima.frontends.postgresql_relay.channel import Channel
 from dejima.frontends.postgresql_relay.commands import is_true_parameter, unpack_type_oids
 from dejima.frontends.postgresql_relay.idempotency import IdempotencyKey
 from dejima.frontends.postgresql_relay.pooled_settings import PooledSettings
-from dejima.frontends.postgresql_relay.prepared import Descriptions, Execution
+from dejima.frontends.postgresql_relay.prepared import Descriptions, PortalExecution
 from dejima.frontends.postgresql_relay.views import TemporaryViews
 from dejima.model.changes import LockSet
 from dejima.runtime.service import SessionService
@@ -155,7 +155,7 @@ class SessionState:
             )
         )
 
-    def check_assignments(self, execution: Execution, *, has_write_token: bool) -> bool:
+    def check_assignments(self, execution: PortalExecution, *, has_write_token: bool) -> bool:
         """Return whether `execution` changes a setting for the session. Raise `StepError` if it may not."""
         statement, values = execution.statement, execution.values
         has_effect = False
@@ -183,11 +183,11 @@ class SessionState:
             has_effect |= not (is_local or name == IDEMPOTENCY_KEY)
         return has_effect
 
-    def may_assign_key(self, execution: Execution) -> bool:
+    def may_assign_key(self, execution: PortalExecution) -> bool:
         names = (_get_setting_name(each.name, execution.values) for each in execution.statement.assignments)
         return IDEMPOTENCY_KEY in names
 
-    async def build_outcome_call(self, execution: Execution) -> bytes:
+    async def build_outcome_call(self, execution: PortalExecution) -> bytes:
         """Return a call that gives the backend the result of the dejima_outcome in `execution`."""
         token = execution.statement.outcome_key
         if (key := _get_token_value(token, execution.values)) is None:

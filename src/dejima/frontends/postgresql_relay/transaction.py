@@ -49,7 +49,7 @@ from dejima.frontends.postgresql_relay.idempotency import (
 from dejima.frontends.postgresql_relay.lifecycle import AbortState, BlockState, Event, Lifecycle
 from dejima.frontends.postgresql_relay.locking import Parameters, TransactionLocks
 from dejima.frontends.postgresql_relay.migration import Migration
-from dejima.frontends.postgresql_relay.prepared import Execution, Prepared, PreparedStatements
+from dejima.frontends.postgresql_relay.prepared import PortalExecution, Prepared, PreparedStatements
 from dejima.frontends.postgresql_relay.state import Modes, SessionState
 from dejima.model.changes import LockSet, merge_locks
 from dejima.model.transactions import StatementResult, Status
@@ -94,7 +94,7 @@ class Transaction:
         self._database = state.database
         self._statements = statements
         self._operations = OperationLog()
-        self._deferred_reads: list[tuple[Execution, int]] = []
+        self._deferred_reads: list[tuple[PortalExecution, int]] = []
 
     def abort(self, error: SqlError) -> None:
         """Release the peer's locks now and the server's soon, and have the client get `error`."""
@@ -200,7 +200,7 @@ class Transaction:
             and not self.transcript.is_repetition()
         )
 
-    async def run_ordinary_statement(self, execution: Execution) -> None:
+    async def run_ordinary_statement(self, execution: PortalExecution) -> None:
         """Run a whole statement with `is_ordinary` while `is_interactive`. It changes no session state."""
         statement, self._channel.is_cleaning_up = execution.statement, False
         if statement.is_unmanaged and await self.can_relay(statement):
@@ -217,13 +217,13 @@ class Transaction:
         if self.locks.error is not None:
             raise self.locks.error
 
-    def add_tcp_timeout(self, execution: Execution) -> None:
+    def add_tcp_timeout(self, execution: PortalExecution) -> None:
         """Call this for a statement whose locks can block writes."""
         if not self.has_tcp_timeout and "tcp_user_timeout" not in self._state.setting_names:
             execution.calls.append(SET_TCP_TIMEOUT)
             self.has_tcp_timeout = True
 
-    def add_command(self, execution: Execution, *, changes_setting: bool = False) -> None:
+    def add_command(self, execution: PortalExecution, *, changes_setting: bool = False) -> None:
         """With `changes_setting`, the command changes a setting for the session."""
         command, statement, effects = execution.command, execution.statement, self.effects
         effects.has_write |= statement.has_write
@@ -320,23 +320,23 @@ class Transaction:
             self._planner.get_scope(statement)
         return self._planner.is_known(statement)
 
-    async def relay_statement(self, execution: Execution) -> None:
+    async def relay_statement(self, execution: PortalExecution) -> None:
         """Run a statement for which `can_relay` is true, without the peer's locks."""
         self.begin_relay(execution)
         self.end_relay(execution, await self._send_command(execution))
 
-    def begin_relay(self, execution: Execution) -> None:
+    def begin_relay(self, execution: PortalExecution) -> None:
         self.add_command(execution)
         if self.locks.snapshot_position is None:
             self.locks.get_position()
         self.effects.may_write |= execution.statement.may_write
 
-    def end_relay(self, execution: Execution, response: bytes | None) -> None:
+    def end_relay(self, execution: PortalExecution, response: bytes | None) -> None:
         self._record_response(execution, response)
         if not self.effects.exempt_table:
             self.effects.exempt_table = min(execution.statement.targets, default="")
 
-    async def execute_statement(self, execution: Execution) -> None:
+    async def execute_statement(self, execution: PortalExecution) -> None:
         """Run a statement that may read or write tables, in the open transaction block."""
         has_locks = self.effects.may_write or bool(self.locks.held or self.locks.inherited)
         if self.transcript.is_repetition():
@@ -374,7 +374,7 @@ class Transaction:
             else:
                 await self._execute_with_locks(execution, modes)
 
-    async def _repeat_statement(self, execution: Execution) -> None:
+    async def _repeat_statement(self, execution: PortalExecution) -> None:
         """Send the stored response to `execution`. Only one that just changes settings runs again."""
         command, statement, transcript = execution.command, execution.statement, self.transcript
         is_repeated = _is_repeated(statement)
@@ -438,7 +438,7 @@ class Transaction:
             )
         self._deferred_reads.clear()
 
-    async def _execute_with_locks(self, execution: Execution, modes: Modes) -> None:
+    async def _execute_with_locks(self, execution: PortalExecution, modes: Modes) -> None:
         command, statement = execution.command, execution.statement
         if statement.query == DEFERRED_WORK.query:
             self._planner.check_deferred_triggers(self._operations, modes.temporary_names)
@@ -489,7 +489,7 @@ class Transaction:
         return self.locks.snapshot_position if modes.has_one_snapshot or is_resumed else position
 
     async def _execute_without_waiting(
-        self, execution: Execution, query: PlannedQuery, parameters: Parameters, modes: Modes
+        self, execution: PortalExecution, query: PlannedQuery, parameters: Parameters, modes: Modes
     ) -> bytes | None:
         """Run a statement with NOWAIT or SKIP LOCKED, which the server applies only to its own locks.
 
@@ -532,7 +532,7 @@ class Transaction:
             await add_recheck_locks(self._channel, self._planner, run, locks)
 
     async def _execute_query(
-        self, execution: Execution, query: PlannedQuery, parameters: Parameters, position: int | None
+        self, execution: PortalExecution, query: PlannedQuery, parameters: Parameters, position: int | None
     ) -> tuple[bytes | None, LockSet]:
         """Return the result of `_send_command`, and the locks that the statement has yet to take."""
         command, statement = execution.command, execution.statement
@@ -584,7 +584,7 @@ class Transaction:
         self.locks.get_position()
         return self._database.is_code_current(await self._channel.run_calls(CODE_VERSION))
 
-    async def _send_command(self, execution: Execution) -> bytes | None:
+    async def _send_command(self, execution: PortalExecution) -> bytes | None:
         """Return the response, or None if the client has already received part of it."""
         command, statement, output = execution.command, execution.statement, self._backend.output
         start, flush_count = len(output), self._channel.flush_count
@@ -593,7 +593,7 @@ class Transaction:
             return self._backend.copy_response + self._backend.completion
         return bytes(output[start:]) if flush_count == self._channel.flush_count else None
 
-    def _record_response(self, execution: Execution, response: bytes | None) -> None:
+    def _record_response(self, execution: PortalExecution, response: bytes | None) -> None:
         command, statement = execution.command, execution.statement
         self._add_request(execution)
         is_write = statement.may_write
@@ -609,7 +609,7 @@ class Transaction:
         elif command.execution and (is_write or self.transcript.responses is not None):
             self.transcript.add_response(command, response, is_write=is_write)
 
-    def _add_request(self, execution: Execution) -> None:
+    def _add_request(self, execution: PortalExecution) -> None:
         command, statement = execution.command, execution.statement
         sql, transcript = execution.prepared.sql + statement.query, self.transcript
         if not command.is_simple and command.arguments is None:
@@ -754,7 +754,7 @@ def _is_repeated(statement: SessionStatement) -> bool:
     return bool(statement.assignments) and not (statement.may_write or statement.has_effect)
 
 
-def _bind_parameters(query: PlannedQuery, execution: Execution) -> Parameters:
+def _bind_parameters(query: PlannedQuery, execution: PortalExecution) -> Parameters:
     values = execution.values
     if (tokens := execution.statement.execute_arguments) is not None:
         values = [(token.lstrip("0") or "0") if token.isdigit() else OPAQUE_VALUE for token in tokens]

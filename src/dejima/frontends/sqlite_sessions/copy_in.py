@@ -18,7 +18,7 @@ from dejima.frontends.pgwire.errors import FatalError, SqlError, check_limit
 from dejima.frontends.sqlite_sessions.binding import TEMPORAL_TYPES, ParameterBinder, create_binder
 from dejima.frontends.sqlite_sessions.copy_formats import CopyStatement, parse_copy_statement, parse_rows
 from dejima.frontends.sqlite_sessions.syntax import get_parameter_name
-from dejima.frontends.sqlite_sessions.transaction import Execution, TransactionManager
+from dejima.frontends.sqlite_sessions.transaction import QueuedStatement, TransactionManager
 from dejima.frontends.sqlite_sessions.values import CONVERTED_TYPES, OIDS_BY_NAME, decode_value, get_type_oid
 from dejima.model.transactions import RefusalError, Statement, attach_original
 from dejima.sql.text import quote_name, quote_names
@@ -32,7 +32,7 @@ NUMBER_OIDS = (
 
 async def receive_copy(
     sql: str, connection: SqlConnection, transactions: TransactionManager
-) -> tuple[int, Execution | None]:
+) -> tuple[int, QueuedStatement | None]:
     """Queue the insertions. Return the row count, and the last execution if there is a row."""
     statement = parse_copy_statement(sql)
     column_oids = await transactions.call_reader(partial(_describe_columns, statement))
@@ -46,7 +46,7 @@ async def receive_copy(
     binder = await transactions.call_reader(partial(create_binder, sql=first_insert.sql, temporal_names=()))
     while batch := list(islice(rows, max(1, VALUES_PER_INSERT // len(columns)))):
         insert = _convert_insert(_create_insert(statement.table, columns, batch), type_names, binder)
-        execution = Execution(insert, is_write=True, tag="INSERT 0")
+        execution = QueuedStatement(insert, is_write=True, tag="INSERT 0")
         transactions.queue_execution(execution)
         row_count += len(batch)
         check_limit(

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.connection import SqlConnection
 from dejima.frontends.pgwire.errors import SqlError
-from dejima.frontends.sqlite_sessions.transaction import Execution, TransactionManager
+from dejima.frontends.sqlite_sessions.transaction import QueuedStatement, TransactionManager
 
 MESSAGES_PER_WRITE = 128
 """Bounds the time for which encoding a large result occupies the event loop."""
@@ -15,13 +15,13 @@ class OutputQueue:
     def __init__(self, connection: SqlConnection, transactions: TransactionManager) -> None:
         self._connection = connection
         self._transactions = transactions
-        self._items: list[bytes | tuple[Execution, Iterator[bytes]]] = []
+        self._items: list[bytes | tuple[QueuedStatement, Iterator[bytes]]] = []
         self._reported_commit_count = 0
 
     def add_message(self, message: bytes) -> None:
         self._items.append(message)
 
-    def add_deferred_messages(self, execution: Execution, messages: Iterator[bytes]) -> None:
+    def add_deferred_messages(self, execution: QueuedStatement, messages: Iterator[bytes]) -> None:
         """Queue `messages`, which may be generated only when `execution` has its result."""
         self._items.append((execution, messages))
 

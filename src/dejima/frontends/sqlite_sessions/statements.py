@@ -31,7 +31,7 @@ from dejima.frontends.sqlite_sessions.inference import (
     find_nested_conditions,
 )
 from dejima.frontends.sqlite_sessions.json_text import rewrite_json_comparisons
-from dejima.frontends.sqlite_sessions.transaction import Execution, TransactionManager
+from dejima.frontends.sqlite_sessions.transaction import QueuedStatement, TransactionManager
 from dejima.model.transactions import Refusal, Statement, StatementResult, attach_original
 
 WRITE_TAGS = {
@@ -322,7 +322,7 @@ class Portal:
         self, prepared: PreparedStatement, statement: Statement, format_codes: Sequence[int] = ()
     ) -> None:
         self.prepared = prepared
-        self.execution = Execution(statement, prepared.is_write, prepared.tag, prepared.translation)
+        self.execution = QueuedStatement(statement, prepared.is_write, prepared.tag, prepared.translation)
         self.tag = prepared.tag
         self.is_started = False
         self.savepoint_number = 0

@@ -48,7 +48,7 @@ MAX_UNLOCKED_READ_COUNT = 100
 T = TypeVar("T")
 
 
-class Execution(Struct):
+class QueuedStatement(Struct):
     statement: Statement
     is_write: bool
     tag: str
@@ -101,7 +101,7 @@ class TransactionManager:
         self.settings.end_transaction(setting_values, clears_key=clears_key)
         self._initial_settings = self.settings.values
         self.status = TransactionStatus.IDLE
-        self._queue: list[Execution] = []
+        self._queue: list[QueuedStatement] = []
         self._savepoints: list[Savepoint] = []
         self._session_statement_count = 0
         self._write_results: list[StatementResult] = []
@@ -141,7 +141,7 @@ class TransactionManager:
         self.settings.set_value(name, value, is_local=is_local)
         self._has_explicit_level |= name.lower() == "transaction_isolation"
 
-    def queue_execution(self, execution: Execution) -> None:
+    def queue_execution(self, execution: QueuedStatement) -> None:
         if execution.is_write and self._is_read_only():
             subject = "transaction" if self._has_write_access else "token"
             raise SqlError(errors.READ_ONLY_SQL_TRANSACTION, f"cannot write: the {subject} is read-only")
@@ -175,11 +175,11 @@ class TransactionManager:
                     UnlockedRead(execution.statement, position, _summarize_result(result))
                 )
 
-    async def _lock_earlier_reads(self, next_execution: Execution) -> None:
+    async def _lock_earlier_reads(self, next_execution: QueuedStatement) -> None:
         """Repeat the unlocked reads under locks. Raise a conflict if a commit has changed a result."""
         check_limit("unlocked_read_count", len(self._unlocked_reads), MAX_UNLOCKED_READ_COUNT)
         for statement, position, summary in self._unlocked_reads:
-            execution = Execution(
+            execution = QueuedStatement(
                 statement,
                 False,
                 "SELECT",
@@ -320,11 +320,11 @@ class TransactionManager:
     def _get_timeout_seconds(self) -> float:
         return self.settings.get_seconds("statement_timeout") or limits.MAX_TIMEOUT_MS / 1000
 
-    def _get_lock_timeout(self, execution: Execution) -> float | None:
+    def _get_lock_timeout(self, execution: QueuedStatement) -> float | None:
         has_nowait = execution.translation and execution.translation.has_nowait
         return 0 if has_nowait else execution.lock_timeout_seconds
 
-    def _set_result(self, execution: Execution, result: StatementResult) -> None:
+    def _set_result(self, execution: QueuedStatement, result: StatementResult) -> None:
         execution.result = result
         if execution.tag != "SELECT":
             self._client_state[CHANGES_PARAMETER] = result.row_count
@@ -345,7 +345,7 @@ class TransactionManager:
             self._snapshots.close_snapshot(self._snapshot)
             self._snapshot = None
 
-    async def _execute_query(self, execution: Execution) -> StatementResult:
+    async def _execute_query(self, execution: QueuedStatement) -> StatementResult:
         """Run `execution` on a reader. Raise a conflict if the session lost its locks before the result."""
         execute = partial(self.context.queries.execute_query, execution.statement, execution.timeout_seconds)
         if self._uses_snapshot():
@@ -374,7 +374,7 @@ class TransactionManager:
         except RefusalError as error:
             raise convert_refusal(error.refusal) from None
 
-    async def _execute_in_session(self, execution: Execution) -> StatementResult | None:
+    async def _execute_in_session(self, execution: QueuedStatement) -> StatementResult | None:
         """Return None if a slow query has its locks, and can leave the only writer for a reader."""
         if not self._service.is_ready():
             raise convert_refusal(self.context.queries.not_ready)

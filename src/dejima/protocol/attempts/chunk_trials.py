@@ -16,8 +16,8 @@ from dejima.model.transactions import StatementResult
 from dejima.protocol.attempts.lookahead import Lookahead
 from dejima.protocol.attempts.transfer import DeltaTransfer
 from dejima.protocol.job_queue import JobQueue
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Header
 from dejima.protocol.sequencer.history import CommitHistory
 from dejima.protocol.sequencer.locks import LockOwner, LockTable
@@ -60,7 +60,7 @@ class ChunkRun:
 
 @dataclass(eq=False)
 class ChunkTrials:
-    _roster: Roster
+    _membership_view: MembershipView
     _jobs: JobQueue
     _history: CommitHistory
     _locks: LockTable
@@ -78,7 +78,9 @@ class ChunkTrials:
         job = ListFinalTables(step.incoming[0][0], ()) if step.incoming else ListFinalTables(None, chunks)
         final_tables = () if header.hints or is_provisional else (yield from self.await_job(owner, job))
         lookahead = Lookahead(self._jobs, self._history, self._locks, self._runner)
-        return ChunkRun(header, step, TrialMerger(self._roster.alliance.settings), lookahead, final_tables)
+        return ChunkRun(
+            header, step, TrialMerger(self._membership_view.alliance.settings), lookahead, final_tables
+        )
 
     def run_chunk(self, owner: LockOwner, run: ChunkRun, chunks: Mapping[int, bytes]) -> Evaluation[None]:
         """Add the trial of the next of `chunks` to `run`, with no wait after `run.chunks` has grown.

@@ -45,7 +45,7 @@ from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.absence_avoidance import AbsenceAvoider
 from dejima.protocol.membership.labels import GroupsByLabel, get_group_name
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import (
     COALESCED_BATCH,
     Batch,
@@ -113,7 +113,7 @@ def _may_transfer(participation: ParticipantState) -> bool:
 
 @dataclass(eq=False)
 class Coordinator:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
@@ -152,14 +152,14 @@ class Coordinator:
         self.private_count += 1
         number = self._fencing.boot << BOOT_SHIFT | PRIVATE_BIT | self.private_count
         header = Header(
-            self._roster.name,
+            self._membership_view.name,
             number,
             priority,
             self._view.incarnations[self._view.home_set],
             transactions[0].hints if transactions and batch is None else (),
             batch,
         )
-        header.protocol_level = self._roster.protocol_level
+        header.protocol_level = self._membership_view.protocol_level
         header.may_follow_younger = not (batch and (batch.host or batch.is_transferred)) and all(
             [entry.abort_count < _MAX_UNORDERED_ABORT_COUNT for entry in transactions]  # noqa: C419
         )
@@ -174,7 +174,7 @@ class Coordinator:
                 self._locks.transfer(transaction.session, participation)
                 participation.connection_id = captured.connection_id
                 participation.needs_prepare = captured.needs_prepare or captured.has_unmanaged_reads
-        replies = MemberReplies(self._roster.name, self._clock.now)
+        replies = MemberReplies(self._membership_view.name, self._clock.now)
         attempt = self.collecting[number] = CoordinatorState(participation, policy, replies)
         return attempt
 
@@ -203,7 +203,7 @@ class Coordinator:
         self._attempts.renumber_attempt(participation, number)
         header.timestamp, header.round_trip_ms = self._order.read_clock(), self._links.own_round_trip_ms
         header.clock_offset_seconds = self._order.compute_clock_offset()
-        header.may_transfer = self._roster.alliance.settings.contention_queues and _may_transfer(
+        header.may_transfer = self._membership_view.alliance.settings.contention_queues and _may_transfer(
             participation
         )
         self._floors.complete_header(attempt)
@@ -222,7 +222,7 @@ class Coordinator:
 
     def _end_participation(self, ticket: CoordinatorState, peer: str) -> None:
         """A batch needs the locks that a ticket still holds at `peer`."""
-        if peer not in (ticket.owner, self._roster.name):
+        if peer not in (ticket.owner, self._membership_view.name):
             self._outbox.send(peer, Finished(ticket.participation.header.number))
 
     def resume_transferred(self, attempt: CoordinatorState, *, is_committed: bool) -> None:
@@ -317,13 +317,15 @@ class Coordinator:
         if (attempt := self.collecting.get(query.number)) is not None and attempt.owner:
             self._end_participation(attempt, sender)
         consensus = self._consensus
-        is_stalled = consensus.is_stalled and (self._roster.name, query.number) in consensus.instances
+        is_stalled = (
+            consensus.is_stalled and (self._membership_view.name, query.number) in consensus.instances
+        )
         if is_stalled or not self._fencing.is_registered:
             self._outbox.send(sender, Stalled(query.number))
 
     def handle_queue_host(self, sender: str, message: QueueHost) -> None:
         participation = self._attempts.participations.get((sender, message.number))
-        if participation is not None and message.host in self._roster.alliance.peers:
+        if participation is not None and message.host in self._membership_view.alliance.peers:
             self._hot_keys.record_conflict(participation.held_locks, message.host)
 
     def handle_floor_request(self, sender: str, request: FloorRequest) -> None:
@@ -338,7 +340,7 @@ class Coordinator:
         elif (attempt := self._proposed.get(request.number)) is None:
             self._delivery.answer_query(sender, request.number)
             return
-        attempt.has_floor_request |= sender != self._roster.name
+        attempt.has_floor_request |= sender != self._membership_view.name
         self._outbox.send(sender, Floor(request.number, attempt.floor))
 
     def _handle_tick(self) -> None:
@@ -407,13 +409,15 @@ class Coordinator:
 
     def _list_informed_peers(self, attempt: CoordinatorState) -> list[str]:
         """Return the peers that may have a delta of `attempt`, as far as this one knows."""
-        labels = [self._roster.group_labels[group] for group in attempt.participation.cascade.checksums]
+        labels = [
+            self._membership_view.group_labels[group] for group in attempt.participation.cascade.checksums
+        ]
         groups = [*labels, *attempt.unbalanced_groups]
         members = (member for group in groups for member in self._groups[group].members)
         return list(dict.fromkeys([*attempt.votes, *members])) if groups else []
 
     def _record_vote(self, attempt: CoordinatorState, sender: str, vote: Vote) -> None:
-        is_remote_conflict = vote.vote_type is VoteType.BLOCKED and sender != self._roster.name
+        is_remote_conflict = vote.vote_type is VoteType.BLOCKED and sender != self._membership_view.name
         if is_remote_conflict and not attempt.non_yes_votes and attempt.participation.header.batch is None:
             self._hot_keys.record_conflict(attempt.participation.held_locks)
         self._order.observe_clock(vote.clock)
@@ -436,7 +440,7 @@ class Coordinator:
             self.abort_attempt(attempt, Conflict())
         elif (
             attempt.unbalanced_groups
-            or self._roster.name not in attempt.votes
+            or self._membership_view.name not in attempt.votes
             or (attempt.granted_rounds and attempt.awaits_amendment())
         ):
             return
@@ -507,7 +511,10 @@ class Coordinator:
         if not set(deferring).isdisjoint(attempt.undeferred):
             return
         header, votes = attempt.participation.header, attempt.votes
-        order, peers = ReleaseOrder(self._roster.alliance, header, votes), sorted(attempt.non_yes_votes)
+        order, peers = (
+            ReleaseOrder(self._membership_view.alliance, header, votes),
+            sorted(attempt.non_yes_votes),
+        )
         only_waits = not header.hints and all(
             votes[peer].vote_type is VoteType.WAITING and not (votes[peer].hints or votes[peer].refusals)
             for peer in peers
@@ -536,7 +543,7 @@ class Coordinator:
         header, votes = attempt.participation.header, attempt.votes
         unanswered = (peer for peer in attempt.proceeded_with_hints if votes[peer].awaited_peers)
         if set(waiting).isdisjoint((*attempt.proceeded, *unanswered)):
-            order = ReleaseOrder(self._roster.alliance, header, votes)
+            order = ReleaseOrder(self._membership_view.alliance, header, votes)
             peer = order.select_waiting_peer(waiting)
             if self._release_first_receivers(attempt, order, peer, only_deferred=False):
                 return
@@ -567,7 +574,7 @@ class Coordinator:
         return False
 
     def _list_unchecked_peers(self, attempt: CoordinatorState) -> list[str]:
-        name = self._roster.name
+        name = self._membership_view.name
         return [
             peer
             for peer, vote in attempt.votes.items()
@@ -579,7 +586,9 @@ class Coordinator:
         header = participation.header
         if not self._view.has_home_quorum(header.incarnations):
             is_outdated = header.incarnations != self._view.incarnations[self._view.home_set]
-            reason = Interrupted() if is_outdated else Failed(create_witness_refusal(self._roster.name))
+            reason = (
+                Interrupted() if is_outdated else Failed(create_witness_refusal(self._membership_view.name))
+            )
             self.abort_attempt(attempt, reason)
             return
         attempt.enter_phase(CoordinatorPhase.PROPOSED)

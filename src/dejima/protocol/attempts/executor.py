@@ -26,8 +26,8 @@ from dejima.protocol.consensus.fencing import BootState
 from dejima.protocol.contention.ranges import ClaimedRanges
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.writes import find_suspension_refusal
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import VoteType
 from dejima.protocol.refusals import (
     create_conflict_refusal,
@@ -49,7 +49,7 @@ class LargeStepRunner(Protocol):
 
 @dataclass(eq=False)
 class Executor:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _history: CommitHistory
     _runner: TrialRunner
@@ -92,8 +92,10 @@ class Executor:
     def _evaluate(self, participation: ParticipantState) -> Evaluation[None]:
         cascade, attempts = participation.cascade, self._attempts
         if participation.origin is None and not self._fencing.is_current:
-            return attempts.fail_attempt(participation, Failure(create_witness_refusal(self._roster.name)))
-        witness_set = self._roster.alliance.peers[participation.header.coordinator]
+            return attempts.fail_attempt(
+                participation, Failure(create_witness_refusal(self._membership_view.name))
+            )
+        witness_set = self._membership_view.alliance.peers[participation.header.coordinator]
         while witness_set not in self._fencing.enlisted_sets:
             self._fencing.enlist(witness_set, partial(self._runner.resume_evaluation, participation))
             yield Wait.RESUME
@@ -120,7 +122,7 @@ class Executor:
                 yield from self._stager.wait_for_stage(participation, execution.chunks)
             if not (
                 cascade.pending_deltas
-                and cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
+                and cascade.consume_deltas(self._membership_view.alliance.settings.max_transaction_bytes)
             ) and not (participation.tickets and participation.has_unexecuted_ticket(execution)):
                 if cascade.writer_check is not None:
                     _add_writer_refusals(participation, cascade.writer_check, execution)
@@ -141,16 +143,16 @@ class Executor:
         """Return a valid and locked trial of all inputs so far, or None if the attempt has ended."""
         cascade, batch = participation.cascade, participation.header.batch
         client_run = participation.client_run
-        may_follow = self._roster.alliance.settings.pipelining and participation.may_pipeline
+        may_follow = self._membership_view.alliance.settings.pipelining and participation.may_pipeline
         policy, needs_routing = FollowPolicy(may_follow), not participation.held_locks
         if self._stager.stages:
             self._stager.cancel_stage(participation)
         while True:
             if cascade.pending_deltas or not cascade.may_stay_packed:
-                cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
+                cascade.consume_deltas(self._membership_view.alliance.settings.max_transaction_bytes)
             if cascade.size_error:
                 self._attempts.fail_attempt(
-                    participation, Failure(cascade.size_error.build_refusal(self._roster.name))
+                    participation, Failure(cascade.size_error.build_refusal(self._membership_view.name))
                 )
                 return None
             if cascade.is_packed:
@@ -219,8 +221,8 @@ class Executor:
 
     def _unbatch_steps(self, participation: ParticipantState) -> None:
         """Only a write that runs alone can travel in chunks. A failure without steps has each retried so."""
-        error = build_row_limit_error(self._roster.max_inline_rows)
-        self._attempts.fail_attempt(participation, Failure(error.build_refusal(self._roster.name)))
+        error = build_row_limit_error(self._membership_view.max_inline_rows)
+        self._attempts.fail_attempt(participation, Failure(error.build_refusal(self._membership_view.name)))
 
     def _run_large_step(
         self, participation: ParticipantState, first: TrialRun | None
@@ -248,9 +250,9 @@ class Executor:
             refusal = next(iter(refusals.values()))
             failure = Failure(refusal, tuple(index for index in refusals if refusals[index] == refusal))
         elif participation.tickets and (invalid_steps := list_invalid_tickets(participation, results)):
-            failure = Failure(create_transfer_refusal(self._roster.name), invalid_steps)
+            failure = Failure(create_transfer_refusal(self._membership_view.name), invalid_steps)
         elif participation.connection_id is not None and self._is_snapshot_stale(participation, run):
-            failure = Failure(create_conflict_refusal(self._roster.name))
+            failure = Failure(create_conflict_refusal(self._membership_view.name))
         if failure is not None:
             self._attempts.fail_attempt(participation, failure)
         return failure is None
@@ -276,7 +278,7 @@ class Executor:
     def _check_groups(self, changed_groups: Iterable[str]) -> Refusal | None:
         for group in changed_groups:
             if not self._fencing.is_current or self._consensus.is_stalled:
-                return create_witness_refusal(self._roster.name)
+                return create_witness_refusal(self._membership_view.name)
             for member in self._groups.states[group].others:
                 if self._detector.is_unreachable(member):
                     return create_unreachable_refusal(member)

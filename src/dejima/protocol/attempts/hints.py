@@ -12,7 +12,7 @@ from msgspec import structs
 
 from dejima.model.changes import RowChange, list_key_shift_changes, list_key_updates
 from dejima.protocol.attempts.cascade import Results
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Hint
 from dejima.protocol.recent import RecentMap
 
@@ -92,8 +92,8 @@ def _count_cells(results: Results) -> int:
 
 
 class HintCodec:
-    def __init__(self, roster: Roster, random: Random) -> None:
-        self._name = roster.name
+    def __init__(self, membership_view: MembershipView, random: Random) -> None:
+        self._name = membership_view.name
         self._key = random.randbytes(16)
         self._cell_counts: RecentMap[int, int] = RecentMap(4096)
         """By the digest that stands for each in a hint."""

@@ -16,8 +16,8 @@ from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.pipeline import list_unapplied
 from dejima.protocol.attempts.speculation import Speculator
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.writes import list_group_locks
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.locks import PEER_LOCK
 from dejima.protocol.trial_runner import Evaluation, Wait
@@ -28,7 +28,7 @@ _MAX_TABLE_KEY_COUNT = 64
 
 @dataclass(eq=False)
 class LargeTrials:
-    _roster: Roster
+    _membership_view: MembershipView
     _outbox: Outbox
     _estimator: LockEstimator
     _chunk_trials: ChunkTrials
@@ -52,7 +52,7 @@ class LargeTrials:
         try:
             trial = yield from self._run_chunks(participation, step, expected_locks)
         except StepError as error:
-            return Trial([Refused(error.build_refusal(self._roster.name))], {})
+            return Trial([Refused(error.build_refusal(self._membership_view.name))], {})
         if group_locks := list_group_locks(self._groups, [step], trial):
             yield from self._chunk_trials.acquire_locks(participation, group_locks)
         return trial

@@ -37,7 +37,7 @@ class LoggedAttemptTable(AttemptTable):
         first = next(iter(records.values()))
         header = Header(*first.attempt_id, 0, first.incarnations)
         self.add_attempt(participation := ParticipantState(header, {}, self._clock, Phase.RECOVERED))
-        participation.may_be_prepared = header.coordinator == self._roster.name
+        participation.may_be_prepared = header.coordinator == self._membership_view.name
         for record in records.values():
             outcomes = {}
             for key, encoded in list_client_results(record.commit.results):

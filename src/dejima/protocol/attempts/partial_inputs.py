@@ -10,7 +10,7 @@ from dejima.model.changes import RowChange
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.membership.labels import get_group_name
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Header
 
 
@@ -23,9 +23,9 @@ def may_be_partial(participation: ParticipantState, results: Results) -> bool:
 
 
 class PartialInputFilter:
-    def __init__(self, roster: Roster) -> None:
-        self._roster = roster
-        self._alliance = roster.alliance
+    def __init__(self, membership_view: MembershipView) -> None:
+        self._membership_view = membership_view
+        self._alliance = membership_view.alliance
         self._components: dict[str, Container[str]] = {}
         """By coordinator or origin, the peers that its changes can reach without passing this one."""
 
@@ -48,9 +48,9 @@ class PartialInputFilter:
             if type(kept := released.get(index)) is Accepted and (
                 withheld_groups := self._list_unreleased_groups(participation, index, kept)
             ):
-                groups = self._roster.alliance.groups
+                groups = self._membership_view.alliance.groups
                 for group in groups.keys() & map(get_group_name, input_groups):
-                    awaited_peers.update(set(groups[group].members) - {self._roster.name})
+                    awaited_peers.update(set(groups[group].members) - {self._membership_view.name})
                 changes = {
                     group: each for group, each in kept.changes.items() if group not in withheld_groups
                 }
@@ -74,7 +74,10 @@ class PartialInputFilter:
                 ):
                     if self._is_released(participation, group, is_deferred=True):
                         continue
-                    if group in result.changes and not self._roster.alliance.groups.keys().isdisjoint(inputs):
+                    if (
+                        group in result.changes
+                        and not self._membership_view.alliance.groups.keys().isdisjoint(inputs)
+                    ):
                         completing_peers.update(
                             self._list_possible_senders(participation.header, index, inputs)
                         )
@@ -118,7 +121,7 @@ class PartialInputFilter:
         return {group for group in groups if not self._is_released(participation, group, is_deferred=False)}
 
     def _is_released(self, participation: ParticipantState, group_name: str, *, is_deferred: bool) -> bool:
-        group = self._roster.alliance.groups.get(group_name)
+        group = self._membership_view.alliance.groups.get(group_name)
         return group is not None and any(
             receiver in group.members
             for release in participation.partial_releases
@@ -128,7 +131,7 @@ class PartialInputFilter:
 
     def _list_possible_senders(self, header: Header, index: int, group_names: tuple[str, ...]) -> list[str]:
         """If step `index` is delegated, its changes start at its origin as well as at the coordinator."""
-        alliance, name = self._roster.alliance, self._roster.name
+        alliance, name = self._membership_view.alliance, self._membership_view.name
         if alliance is not self._alliance:
             self._alliance, self._components = alliance, {}
         ticket = header.batch and header.batch.tickets.get(index)

@@ -20,8 +20,8 @@ from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.writes import collect_missed_keys
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import (
     COALESCED_BATCH,
     Batch,
@@ -58,7 +58,7 @@ def is_check_due(clock: Clock, attempt_count: int) -> bool:
 
 @dataclass(eq=False)
 class Participant:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
@@ -83,7 +83,9 @@ class Participant:
         """The caller starts the evaluation."""
         participation = self._attempts.create_attempt(header, transactions)
         if header.hints:
-            participation.awaited_hints = tuple(hint for hint in header.hints if hint[0] == self._roster.name)
+            participation.awaited_hints = tuple(
+                hint for hint in header.hints if hint[0] == self._membership_view.name
+            )
             participation.cascade.may_stay_packed = not participation.awaited_hints
         return participation
 
@@ -97,14 +99,14 @@ class Participant:
         participation = self._attempts.participations.get(attempt_id)
         is_wide = (group_size := len(group.others) + 1) >= MIN_WIDE_GROUP_SIZE
         if participation is None:
-            if header.coordinator not in self._roster.alliance.peers:
+            if header.coordinator not in self._membership_view.alliance.peers:
                 raise ProtocolViolationError(f"{sender} names the unknown coordinator {header.coordinator!r}")
-            if header.protocol_level > self._roster.protocol_level:
+            if header.protocol_level > self._membership_view.protocol_level:
                 raise ProtocolViolationError(
                     f"{sender} sent an attempt with protocol_level={header.protocol_level} "
-                    f"to a peer with {self._roster.protocol_level}"
+                    f"to a peer with {self._membership_view.protocol_level}"
                 )
-            if header.coordinator == self._roster.name or self._attempts.finished.get(attempt_id):
+            if header.coordinator == self._membership_view.name or self._attempts.finished.get(attempt_id):
                 return
             if sender == header.coordinator and not (delta.ancestors or is_wide):
                 self._links.record_delta_age(sender, (self._order.read_clock() - header.timestamp) / 1e6)
@@ -114,7 +116,7 @@ class Participant:
             # Only neighbors get this peer's limit. A queue's batch is too costly to repeat.
             is_excess = sender != header.coordinator and self._backlog.is_full()
             if is_excess and header.batch in (None, COALESCED_BATCH):
-                refusal = refusal or create_overload_refusal(self._roster.name)
+                refusal = refusal or create_overload_refusal(self._membership_view.name)
             if header.may_transfer and sender == header.coordinator and not delta.ancestors:
                 tables = (decode_version(each).table for each in delta.steps.get(0, ()))
                 definition = self._groups.records[delta.group].definition
@@ -135,7 +137,9 @@ class Participant:
             self._attempts.fail_attempt(participation, Failure(refusal))
         elif participation.cascade.add_delta(delta) and participation.phase is not Phase.EVALUATING:
             if participation.phase is not Phase.FAILED and (
-                participation.cascade.consume_deltas(self._roster.alliance.settings.max_transaction_bytes)
+                participation.cascade.consume_deltas(
+                    self._membership_view.alliance.settings.max_transaction_bytes
+                )
                 or (group.has_writers and participation.cascade.update_writer_refusals())
                 or participation.has_unexecuted_ticket(participation.execution)
             ):
@@ -146,7 +150,9 @@ class Participant:
     def _hold_forbidden_changes(self, participation: ParticipantState, sender: str, delta: Delta) -> Delta:
         cascade = participation.cascade
         if cascade.writer_check is None:
-            cascade.writer_check = WriterCheck(self._roster.name, self._roster.alliance.settings)
+            cascade.writer_check = WriterCheck(
+                self._membership_view.name, self._membership_view.alliance.settings
+            )
         return cascade.writer_check.filter_delta(sender, self._groups.records[delta.group].definition, delta)
 
     def handle_proceed(self, sender: str, message: Proceed) -> None:
@@ -204,7 +210,7 @@ class Participant:
                 return  # A worker gets the revision, and then votes, once the sequencer has made it durable.
         checksums = {}
         for group, checksum in participation.cascade.checksums.items():
-            checksums[self._roster.group_labels[group]] = checksum
+            checksums[self._membership_view.group_labels[group]] = checksum
         participation.vote_count += 1
         vote = Vote(number, self._fencing.boot << BOOT_SHIFT | participation.vote_count, vote_type, checksums)
         vote.hints, vote.answers_recheck = participation.hints, participation.is_rechecked
@@ -219,7 +225,7 @@ class Participant:
             vote.last_withheld_step = execution.last_withheld_step
         elif participation.failure is not None and participation.failure.refusal is not None:
             vote.refusals, vote.failed_steps = {0: participation.failure.refusal}, participation.failure.steps
-        if vote.refusals and coordinator != self._roster.name:
+        if vote.refusals and coordinator != self._membership_view.name:
             vote.refusals = {index: remove_detail(refusal) for index, refusal in vote.refusals.items()}
         if vote_type is VoteType.YES:
             vote.is_overdue = is_overdue
@@ -329,7 +335,7 @@ class Participant:
     def _check_receivers(self, participation: ParticipantState, allowance_ticks: int) -> None:
         """The coordinator cannot see a broken link between two participants."""
         if group_size := participation.cascade.wide_group_size:
-            if participation.header.coordinator == self._roster.name:
+            if participation.header.coordinator == self._membership_view.name:
                 return  # It pings only the members that owe a vote.
             if self._clock.tick - participation.start_tick < get_width_allowance(group_size):
                 return

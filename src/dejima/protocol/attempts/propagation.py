@@ -20,7 +20,7 @@ from dejima.protocol.attempts.steps import StepBuilder
 from dejima.protocol.attempts.transfer import DeltaTransfer
 from dejima.protocol.attempts.trials import AttemptTrials
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Batch, Delta, VoteType
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import ROW_CONSTRAINT_CODES, RULE_CODES, create_non_convergence_refusal
@@ -61,7 +61,7 @@ def _add_transferred_changes(cascade: Cascade, released: Results, results: Resul
 
 @dataclass(eq=False)
 class Propagator:
-    _roster: Roster
+    _membership_view: MembershipView
     _outbox: Outbox
     _random: Random
     _groups: Groups
@@ -71,8 +71,8 @@ class Propagator:
     _round_grants: RoundGrants
 
     def __post_init__(self) -> None:
-        self._hint_codec = HintCodec(self._roster, self._random)
-        self._partial_inputs = PartialInputFilter(self._roster)
+        self._hint_codec = HintCodec(self._membership_view, self._random)
+        self._partial_inputs = PartialInputFilter(self._membership_view)
 
     def propagate_with_checks(
         self, participation: ParticipantState, execution: Execution
@@ -104,7 +104,7 @@ class Propagator:
             if own_refusal := _find_own_refusal(execution.refusals[first_index], trials):
                 execution.refusals[first_index] = own_refusal
             elif is_contradicted:
-                refusal = create_non_convergence_refusal(self._roster.name, cascade.checksums)
+                refusal = create_non_convergence_refusal(self._membership_view.name, cascade.checksums)
                 execution.refusals[first_index] = refusal
         self.propagate_changes(participation, execution, results)
 

@@ -13,7 +13,7 @@ from dejima.protocol.consensus.logged_delivery import LoggedDelivery
 from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import (
     Query,
     Stalled,
@@ -34,7 +34,7 @@ def _get_allowance(participation: ParticipantState) -> int:
 class Resolver:
     """Only the main process has one. It also resolves the attempts of workers."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
@@ -85,7 +85,7 @@ class Resolver:
                 self._outbox.send(attempt_id[0], Query(attempt_id[1]))
         for attempt_id in list(filter(self._attempts.is_decided, self._consensus.instances)):
             if (
-                attempt_id[0] in self._roster.listed_peers
+                attempt_id[0] in self._membership_view.listed_peers
                 or attempt_id not in self._transactions.unacknowledged
             ):
                 del self._consensus.instances[attempt_id]
@@ -109,7 +109,7 @@ class Resolver:
         allowance = _get_allowance(participation)
         round_trip_ticks = int(participation.header.round_trip_ms / 1000 / TICK_SECONDS)
         is_late = age_ticks >= 2 * round_trip_ticks
-        return coordinator != self._roster.name and (
+        return coordinator != self._membership_view.name and (
             (is_late and self._detector.is_suspected(coordinator, allowance + round_trip_ticks))
             or self._blocks_commits(participation, allowance)
         )
@@ -132,7 +132,7 @@ class Resolver:
     def _handle_sealed(self, attempt_id: AttemptId, record: CommitRecord | None) -> None:
         if self._attempts.is_decided(attempt_id):
             return
-        participation, name = self._attempts.participations[attempt_id], self._roster.name
+        participation, name = self._attempts.participations[attempt_id], self._membership_view.name
         if attempt_id[0] == name:
             self._delivery.handle_sealed(attempt_id, record)
         elif record is not None:

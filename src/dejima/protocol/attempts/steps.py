@@ -10,7 +10,7 @@ from dejima.model.spans import have_conflict
 from dejima.model.transactions import Refusal, Status
 from dejima.protocol.attempts.cascade import Results
 from dejima.protocol.attempts.participant_state import ParticipantState
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Batch
 from dejima.protocol.transactions.transaction import Transaction
 
@@ -58,13 +58,15 @@ def list_invalid_tickets(participation: ParticipantState, results: Results) -> t
 
 @dataclass(eq=False)
 class StepBuilder:
-    _roster: Roster
+    _membership_view: MembershipView
     _delegated_writes: Mapping[int, Transaction]
     """See `TransactionTable.by_ticket`."""
 
     def __post_init__(self) -> None:
         message = "a delegated write does not match its prediction"
-        self._mispredicted = Refused(Refusal(Status.OVERLOADED, MISPREDICTED, message, self._roster.name))
+        self._mispredicted = Refused(
+            Refusal(Status.OVERLOADED, MISPREDICTED, message, self._membership_view.name)
+        )
 
     def build_steps(self, participation: ParticipantState, excluded_inputs: Container[int] = ()) -> Steps:
         steps, batch = participation.cascade.build_steps(excluded_inputs), participation.header.batch
@@ -78,10 +80,10 @@ class StepBuilder:
             step = steps.get(0) or Step()
             step.origin = participation.header.coordinator
             if may_become_large(participation):
-                step.max_row_count = self._roster.max_inline_rows
+                step.max_row_count = self._membership_view.max_inline_rows
             return {0: step}
         for index, step in steps.items():
-            step.max_row_count = self._roster.max_inline_rows
+            step.max_row_count = self._membership_view.max_inline_rows
             ticket = batch.tickets.get(index)
             step.origin = ticket[1][0] if ticket else participation.header.coordinator
             if participation.step_cache_entries or (
@@ -116,7 +118,11 @@ class StepBuilder:
         """Bind the writes that this peer delegated to their steps. Return the steps whose ticket is spent."""
         unclaimed = set()
         for index, (ticket, path) in batch.tickets.items():
-            if self._roster.name not in path or index not in steps or index in participation.transactions:
+            if (
+                self._membership_view.name not in path
+                or index not in steps
+                or index in participation.transactions
+            ):
                 continue
             entry = self._delegated_writes.get(ticket)
             if entry is None or entry.forwarded_update is None or entry.attempt_id or entry.outcome:

@@ -12,8 +12,8 @@ from dejima.protocol.attempts.revision_drafts import RevisionDraft, create_draft
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.state import MissedKeysByGroup
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Header
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
@@ -28,7 +28,7 @@ from dejima.protocol.trial_runner import TrialRunner
 class AttemptTable(ABC):
     """The main process has a `LoggedAttemptTable`. A worker's table asks the sequencer instead."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _locks: LockTable
@@ -43,7 +43,7 @@ class AttemptTable(ABC):
         self.pending_voters: dict[ParticipantState, None] = {}
         """Participations that owe their coordinator a new vote."""
         self._turn_hosts: dict[ParticipantState, str] = {}
-        self.tracer = Tracer(self._roster.name, self._clock)
+        self.tracer = Tracer(self._membership_view.name, self._clock)
 
     def create_attempt(self, header: Header, transactions: dict[int, Transaction]) -> ParticipantState:
         self.add_attempt(participation := ParticipantState(header, transactions, self._clock))

@@ -23,7 +23,7 @@ from dejima.protocol.consensus.witness_messages import (
 from dejima.protocol.consensus.witness_view import WitnessView
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 
 DecisionCallback = Callable[[AttemptId, CommitRecord | None], None]
@@ -72,7 +72,7 @@ class Proposer(Protocol):
 
 @dataclass(eq=False)
 class Consensus:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _random: Random
@@ -94,7 +94,7 @@ class Consensus:
         on_decided: DecisionCallback,
     ) -> None:
         """Propose `record` as the coordinator, or seal with None. Either may end in either value."""
-        alliance, tick = self._roster.alliance, self._clock.tick
+        alliance, tick = self._membership_view.alliance, self._clock.tick
         witnesses = alliance.witness_sets[alliance.peers[attempt_id[0]]]
         is_seal = record is None
         instance = _Instance(

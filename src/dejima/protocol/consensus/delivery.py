@@ -11,7 +11,7 @@ from dejima.protocol.attempts.wide_groups import get_width_allowance
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.identifiers import AttemptId
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Confirm, Decision, Finished
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.ordering import TimestampOrder
@@ -45,9 +45,14 @@ class UnconfirmedCommit:
 
 class Delivery(ABC):
     def __init__(
-        self, roster: Roster, clock: Clock, outbox: Outbox, order: TimestampOrder, attempts: AttemptTable
+        self,
+        membership_view: MembershipView,
+        clock: Clock,
+        outbox: Outbox,
+        order: TimestampOrder,
+        attempts: AttemptTable,
     ) -> None:
-        self._roster = roster
+        self._membership_view = membership_view
         self._clock = clock
         self._outbox = outbox
         self._order = order

@@ -18,7 +18,7 @@ from dejima.protocol.consensus.witness_messages import (
 )
 from dejima.protocol.consensus.witness_view import WitnessView
 from dejima.protocol.identifiers import BOOT_SHIFT, AttemptId
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import Identity
 from dejima.protocol.recovery import RecoveredState
@@ -54,14 +54,14 @@ class Fencing:
 
     def __init__(
         self,
-        roster: Roster,
+        membership_view: MembershipView,
         clock: Clock,
         outbox: Outbox,
         random: Random,
         view: WitnessView,
         recovered: RecoveredState,
     ) -> None:
-        self._roster = roster
+        self._membership_view = membership_view
         self._clock = clock
         self._outbox = outbox
         self._random = random
@@ -168,7 +168,7 @@ class Fencing:
             self._outbox.send(sender, self._request)
 
     def _add_approval(self, witness: str, reply: RegisterReply) -> None:
-        witness_sets = self._roster.alliance.witness_sets
+        witness_sets = self._membership_view.alliance.witness_sets
         self._approvals[self._view.locations[witness][0]][witness] = reply.stamp
         if not reply.stamp.is_recovering:
             del self._unchecked_witnesses[witness]
@@ -188,7 +188,7 @@ class Fencing:
             approval_count = sum(
                 self._view.is_valid(*approval, incarnations) for approval in approvals.items()
             )
-            if 2 * approval_count <= len(self._roster.alliance.witness_sets[name]):
+            if 2 * approval_count <= len(self._membership_view.alliance.witness_sets[name]):
                 return
         self.is_approved = True
         if not self.is_resynchronizing:

@@ -11,7 +11,7 @@ from dejima.protocol.consensus.witness_messages import CommitRecord, Trim, Trimm
 from dejima.protocol.consensus.witness_view import WitnessView
 from dejima.protocol.identifiers import BOOT_SHIFT, PRIVATE_BIT, AttemptId
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Confirm, Decision, Finished
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import Released
@@ -24,7 +24,7 @@ TRIM_INTERVAL_SECONDS = 5.0
 class LoggedDelivery(Delivery):
     def __init__(
         self,
-        roster: Roster,
+        membership_view: MembershipView,
         clock: Clock,
         outbox: Outbox,
         random: Random,
@@ -35,15 +35,15 @@ class LoggedDelivery(Delivery):
         attempts: AttemptTable,
         recovered: RecoveredState,
     ) -> None:
-        super().__init__(roster, clock, outbox, order, attempts)
+        super().__init__(membership_view, clock, outbox, order, attempts)
         self._random = random
         self._detector = detector
         self._view = view
         self._fencing = fencing
         self.unconfirmed = {
-            number: UnconfirmedCommit(record, dict(record.revisions), [roster.name], 0)
+            number: UnconfirmedCommit(record, dict(record.revisions), [membership_view.name], 0)
             for number, record in recovered.unreleased.items()
-            if (roster.name, number) not in attempts.participations
+            if (membership_view.name, number) not in attempts.participations
         }
         self._confirmed: list[int] = []
         self._positions = recovered.retained_positions
@@ -75,7 +75,7 @@ class LoggedDelivery(Delivery):
             self._attempts.discard_attempt(self._attempts.participations[attempt_id])
             self.schedule_trim()
         else:
-            self.deliver_commit(attempt_id, record, [self._roster.name])
+            self.deliver_commit(attempt_id, record, [self._membership_view.name])
 
     def adopt_decision(self, attempt_id: AttemptId, record: CommitRecord | None) -> None:
         """Take over the delivery of an attempt that is missing from this peer's log."""
@@ -90,7 +90,10 @@ class LoggedDelivery(Delivery):
             record = committed.record
             revision = record.revisions.get(sender, 0)
             self._outbox.send(sender, Decision(number, record.timestamp, revision, self._order.read_clock()))
-        elif self._fencing.is_registered and (self._roster.name, number) not in self._attempts.participations:
+        elif (
+            self._fencing.is_registered
+            and (self._membership_view.name, number) not in self._attempts.participations
+        ):
             self._outbox.send(sender, Finished(number))
 
     def handle_confirm(self, sender: str, confirm: Confirm) -> None:
@@ -129,7 +132,7 @@ class LoggedDelivery(Delivery):
             self.schedule_trim()
         if not self._untrimmed_witnesses:
             return
-        name = self._roster.name
+        name = self._membership_view.name
         undecided = [number for coordinator, number in self._attempts.participations if coordinator == name]
         retained = frozenset(number for number in (*undecided, *self.unconfirmed) if not number & PRIVATE_BIT)
         self._watermark = self._fencing.create_identifier()

@@ -15,7 +15,7 @@ from dejima.protocol.consensus.witness_messages import BallotReply, IncarnationV
 from dejima.protocol.consensus.witness_store import WitnessStore, is_forgotten
 from dejima.protocol.identifiers import BOOT_SHIFT
 from dejima.protocol.interface import Effects, ProtocolViolationError, ResultCallback
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Message
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import BallotCast, IncarnationsSeen, LogTrimmed, PeerMarked, Record
@@ -38,7 +38,11 @@ class Witness:
     def __init__(
         self, name: str, alliance: Alliance, records: Iterable[Record], random: Random, now: float
     ) -> None:
-        self._roster, self._clock, self._outbox = Roster(name, alliance), Clock(now), Outbox(name)
+        self._membership_view, self._clock, self._outbox = (
+            MembershipView(name, alliance),
+            Clock(now),
+            Outbox(name),
+        )
         self._random = random
         self._clock.add_timer(self._handle_tick, lambda: self._is_starting)
         self._members = next(members for members in alliance.witness_sets.values() if name in members)
@@ -91,11 +95,11 @@ class Witness:
 
     def reload_alliance(self, alliance: Alliance) -> None:
         """Serve the peers of `alliance`, which must have the same witness sets."""
-        self._roster.alliance = alliance
+        self._membership_view.alliance = alliance
 
     def handle_message(self, sender: str, message: Any, now: float) -> None:
         handler = self._peer_handlers.get(type(message))
-        if handler is not None and sender in self._roster.alliance.peers:
+        if handler is not None and sender in self._membership_view.alliance.peers:
             if self.is_serving():
                 handler(sender, message)
         elif isinstance(message, witness_messages.ReplicaRequest):
@@ -236,7 +240,7 @@ class Witness:
     def _handle_replica_request(self, sender: str, request: witness_messages.ReplicaRequest) -> None:
         """`sender` is PEER/INDEX, because each replica of a peer needs its own replies."""
         peer = sender.partition("/")[0]
-        if peer not in self._roster.alliance.peers:
+        if peer not in self._membership_view.alliance.peers:
             raise ProtocolViolationError(f"{sender} is not a replica of a peer")
         register = self.store.marks[peer].replicas or witness_messages.ReplicaRegister()
         if request.ballot >= max(register.promised, 1) and not self.is_recovering:
@@ -276,7 +280,7 @@ class Witness:
 
     def _request_states(self) -> None:
         for member in self._members:
-            if member != self._roster.name and member not in self._merged_from:
+            if member != self._membership_view.name and member not in self._merged_from:
                 self._send_when_durable(
                     member, witness_messages.Recover(self._stamp.incarnations[self._index])
                 )
@@ -331,7 +335,7 @@ class Witness:
             self._ping_peers()
 
     def _list_peers(self) -> list[str]:
-        return [peer for peer in self.store.marks if peer in self._roster.alliance.peers]
+        return [peer for peer in self.store.marks if peer in self._membership_view.alliance.peers]
 
     def _list_awaited_peers(self) -> list[str]:
         if self._stamp.is_recovering or self._clock.tick >= _READY_TIMEOUT_TICKS:

@@ -5,16 +5,16 @@ from collections.abc import Callable
 from dejima.protocol.consensus.witness_messages import IncarnationVector
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 
 
 class WitnessView:
-    def __init__(self, roster: Roster, detector: FailureDetector) -> None:
-        self._witness_sets = witness_sets = roster.alliance.witness_sets
+    def __init__(self, membership_view: MembershipView, detector: FailureDetector) -> None:
+        self._witness_sets = witness_sets = membership_view.alliance.witness_sets
         self._detector = detector
-        self.home_set = roster.alliance.peers[roster.name]
+        self.home_set = membership_view.alliance.peers[membership_view.name]
         self.home_witnesses = witness_sets[self.home_set]
-        self.locations = roster.alliance.witness_locations
+        self.locations = membership_view.alliance.witness_locations
         self.incarnations = {self.home_set: (0,) * len(self.home_witnesses)}
         """Of the home set, and of every other set that has answered this peer."""
         self.stamps: dict[str, IncarnationVector] = {}

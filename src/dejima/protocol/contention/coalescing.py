@@ -23,7 +23,7 @@ from dejima.protocol.attempts.coordinator_state import (
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.contention.hot_keys import HotKeys
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import COALESCED_BATCH
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
@@ -41,7 +41,7 @@ _SUSPENSION_WRITE_COUNT = 256
 
 @dataclass(eq=False)
 class Coalescer(BatchPolicy):
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _estimator: LockEstimator
@@ -61,7 +61,7 @@ class Coalescer(BatchPolicy):
 
     def start_attempts(self, transactions: list[Transaction]) -> list[Transaction]:
         """Start attempts for the shared and for the local `transactions`, and return the remainder."""
-        if not self._roster.alliance.settings.coalescing:
+        if not self._membership_view.alliance.settings.coalescing:
             return transactions
         self._suspended_until -= len(transactions) * _SUSPENSION_SECONDS / _SUSPENSION_WRITE_COUNT
         # The origin cannot know which writes will reach a slow member.

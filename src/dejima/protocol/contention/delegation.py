@@ -21,7 +21,7 @@ from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.plan import needs_switch
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Delegate, DelegateReply, TurnGrant
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.ordering import TimestampOrder
@@ -43,7 +43,7 @@ class _Delegation:
 
 @dataclass(eq=False)
 class ContentionRouter:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _random: Random
@@ -91,7 +91,7 @@ class ContentionRouter:
     def handle_delegate(self, sender: str, message: Delegate) -> None:
         transactions = self._transactions
         group = self._groups.get_common_group(message.update.group, sender)
-        if message.path[-1:] != (sender,) or message.host not in self._roster.alliance.peers:
+        if message.path[-1:] != (sender,) or message.host not in self._membership_view.alliance.peers:
             raise ProtocolViolationError(f"{sender} delegates a write with a wrong path or host")
         if message.ticket in transactions.by_ticket:
             return
@@ -109,7 +109,9 @@ class ContentionRouter:
     def _are_writers(self, update: RowUpdate, sender: str) -> bool:
         """A delegated change travels from this peer to `sender`, so it would count as this peer's."""
         definition = self._groups.records[update.group].definition
-        return all(definition.is_writer(member, update.table) for member in (sender, self._roster.name))
+        return all(
+            definition.is_writer(member, update.table) for member in (sender, self._membership_view.name)
+        )
 
     def handle_reply(self, sender: str, reply: DelegateReply) -> None:
         delegation = self._delegations.get(reply.ticket)
@@ -142,14 +144,14 @@ class ContentionRouter:
         A group with a pending change has none: only a trial here shows whether a write is still shared.
         """
         if host not in self._next_hops:
-            distances = self._roster.alliance.group_graph.compute_distances(host)
+            distances = self._membership_view.alliance.group_graph.compute_distances(host)
             self._next_hops[host] = {
                 name: member
                 for name, group in self._groups.states.items()
                 for member in group.others
                 if not needs_switch(self._groups.records[name], self._groups.targets[name])
                 and member in distances
-                and distances[member] < distances[self._roster.name]
+                and distances[member] < distances[self._membership_view.name]
             }
         return self._next_hops[host]
 
@@ -165,7 +167,7 @@ class ContentionRouter:
         self._transactions.by_ticket[ticket] = transaction
         message = Delegate(
             ticket,
-            (*(source.path if source else ()), self._roster.name),
+            (*(source.path if source else ()), self._membership_view.name),
             host,
             update,
             transaction.key_digest,

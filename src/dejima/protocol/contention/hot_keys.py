@@ -8,7 +8,7 @@ from dejima.config.group_graph import GroupGraph
 from dejima.config.model import Group
 from dejima.model.changes import EXCLUSIVE, LockKey, LockSet
 from dejima.protocol.clock import Clock
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.recent import RecentMap
 
 _CONFLICTS_PER_SECOND = 4
@@ -31,8 +31,8 @@ def _find_center(groups: Iterable[Group]) -> str:
 class HotKeys:
     """Soft state. Every participant of a contended batch learns its keys and host, so origins agree."""
 
-    def __init__(self, roster: Roster, clock: Clock) -> None:
-        self._roster = roster
+    def __init__(self, membership_view: MembershipView, clock: Clock) -> None:
+        self._membership_view = membership_view
         self._clock = clock
         self.hosts: dict[LockKey, str] = {}
         """The host of each hot key, or "" until an attempt has shown which peers share it."""
@@ -45,7 +45,7 @@ class HotKeys:
         self._clock.add_timer(self._handle_tick)
 
     def record_conflict(self, locks: LockSet, host: str = "") -> None:
-        if not self._roster.alliance.settings.contention_queues:
+        if not self._membership_view.alliance.settings.contention_queues:
             return
         for key, mode in islice(locks.items(), _MAX_INSPECTED_LOCKS):
             if mode == EXCLUSIVE:

@@ -35,7 +35,7 @@ from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.contention.ranges import STALL_TICKS, ClaimedRange, ClaimedRanges
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Batch, Delta, Finished, Progress
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import create_transfer_refusal
@@ -79,7 +79,7 @@ class _Write:
 class RangeScheduler:
     """Has a `RangeQueue` for each contended range, and what they share."""
 
-    roster: Roster
+    membership_view: MembershipView
     clock: Clock
     outbox: Outbox
     random: Random
@@ -121,7 +121,7 @@ class RangeScheduler:
     def refuse_write(self, write: _Write, refusal: Refusal | None = None) -> None:
         """Without `refusal`, the origin runs the write again in an attempt that it keeps."""
         if refusal is None or refusal.code in BATCH_DEPENDENT_CODES:
-            refusal = create_transfer_refusal(self.roster.name)
+            refusal = create_transfer_refusal(self.membership_view.name)
         self.attempts.fail_attempt(write.ticket, Failure(refusal))
 
 
@@ -157,13 +157,13 @@ class RangeQueue(BatchPolicy):
 
     def handle_tick(self) -> None:
         scheduler, clock = self._scheduler, self._scheduler.clock
-        limit_ms = scheduler.roster.alliance.settings.max_queue_delay_ms
+        limit_ms = scheduler.membership_view.alliance.settings.max_queue_delay_ms
         late_time = clock.now - limit_ms / 1000
         while len(self.waiting) > _MIN_OVERLOAD_COUNT and not self.waiting[0].is_retried:
             if max(self.waiting[0].ticket.start_time, clock.get_backlog_end_time()) >= late_time:
                 break
             message = f"the write could not start within max_queue_delay_ms={limit_ms}"
-            refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, scheduler.roster.name)
+            refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, scheduler.membership_view.name)
             scheduler.refuse_write(self.waiting.popleft(), refusal)
         if clock.tick - self._report_tick >= STALL_TICKS + clock.slack_ticks:
             self._report_tick = clock.tick
@@ -201,7 +201,7 @@ class RangeQueue(BatchPolicy):
                 is_final = write.delta.is_only_delta or participation.cascade.is_step_shared(index)
                 refuse_write = partial(scheduler.refuse_write, write, refusal if is_final else None)
                 scheduler.delivery.wait_for_applies(
-                    number, (scheduler.roster.name, refusal.peer), refuse_write
+                    number, (scheduler.membership_view.name, refusal.peer), refuse_write
                 )
             elif write.is_probe:
                 write.is_probe = False
@@ -241,8 +241,8 @@ class RangeQueue(BatchPolicy):
 
     def _find_failed_steps(self, attempt: CoordinatorState, reason: Failed) -> Collection[int]:
         """Return the steps that are known to need the member of `reason`."""
-        roster, member = self._scheduler.roster, reason.refusal.peer
-        groups = {name for name, group in roster.alliance.groups.items() if member in group.members}
+        membership_view, member = self._scheduler.membership_view, reason.refusal.peer
+        groups = {name for name, group in membership_view.alliance.groups.items() if member in group.members}
         sent = (entry for output in attempt.participation.cascade.outputs for entry in output.groups.items())
         return reason.steps or {index for group, steps in sent if group in groups for index in steps}
 

@@ -18,7 +18,7 @@ from dejima.protocol.attempts.pipeline import MAX_PREDECESSOR_COUNT
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import VoteType
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
@@ -27,7 +27,7 @@ from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
 
 _MIN_CONTENDED_COUNT = 2
 """With this many undecided claims, each further one would wait for another round of the witnesses."""
-_MIN_RIVAL_COUNT = 3
+_MIN_CONFLICT_COUNT = 3
 """Fewer attempts that need one key, other than that of an ordered claim, only pipeline."""
 _MAX_WRITER_COUNT = MAX_PREDECESSOR_COUNT * 3 // 4
 _MAX_UNDECIDED_COUNT = 4
@@ -85,13 +85,25 @@ def _is_claim(claimed: ClaimedRange, locks: LockSet) -> bool:
 
 
 def _find_contended_key(
-    participation: ParticipantState, rivals: list[ParticipantState], locks: LockSet
+    participation: ParticipantState, conflicting_attempts: list[ParticipantState], locks: LockSet
 ) -> LockKey | None:
-    """Return a key that `rivals` all read and write. Writes of one shared row take turns instead."""
-    row_keys, rivals = participation.cascade.list_row_keys(), rivals[:_MIN_RIVAL_COUNT]
-    if not all(row_keys.isdisjoint(rival.cascade.list_row_keys()) for rival in rivals):
+    """Return a key that all `conflicting_attempts` read and write. Writers of one shared row take turns."""
+    row_keys, conflicting_attempts = (
+        participation.cascade.list_row_keys(),
+        conflicting_attempts[:_MIN_CONFLICT_COUNT],
+    )
+    if not all(
+        row_keys.isdisjoint(conflicting_attempt.cascade.list_row_keys())
+        for conflicting_attempt in conflicting_attempts
+    ):
         return None
-    lock_sets = [locks, *((rival.awaited_locks or {}) | rival.held_locks for rival in rivals)]
+    lock_sets = [
+        locks,
+        *(
+            (conflicting_attempt.awaited_locks or {}) | conflicting_attempt.held_locks
+            for conflicting_attempt in conflicting_attempts
+        ),
+    ]
     return next((key for key in locks if all(each.get(key) == EXCLUSIVE for each in lock_sets)), None)
 
 
@@ -106,7 +118,7 @@ def _needs_trial(participation: ParticipantState) -> bool:
 class ClaimedRanges:
     """Soft state: it selects predecessors and queues, and the locks alone keep the claims serializable."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _estimator: LockEstimator
@@ -144,7 +156,7 @@ class ClaimedRanges:
                 return True
             if sum(map(_needs_trial, claimed.trial_queue)) >= _MAX_TRIAL_QUEUE_LENGTH:
                 message = "too many writes wait for the same rows"
-                refusal = Refusal(Status.OVERLOADED, "queue_full", message, self._roster.name)
+                refusal = Refusal(Status.OVERLOADED, "queue_full", message, self._membership_view.name)
                 self._attempts.fail_attempt(participation, Failure(refusal))
                 return True
         claimed.trial_queue.append(participation)
@@ -169,14 +181,16 @@ class ClaimedRanges:
         """Pass an attempt that awaits `locks` to the queue of the range in which it conflicts, if any."""
         if participation.transferable_delta is None or participation.held_locks or participation.is_queued:
             return
-        rivals = [each for each in participation.blockers if isinstance(each, ParticipantState)]
-        for rival in rivals:
-            key = rival.range_key
+        conflicting_attempts = [each for each in participation.blockers if isinstance(each, ParticipantState)]
+        for conflicting_attempt in conflicting_attempts:
+            key = conflicting_attempt.range_key
             claimed = self.ranges.get(key) if key and locks.get(key, 0) & WRITE else None
             if claimed and self._is_contended(claimed):
                 self._transfer_write(claimed, participation, _is_claim(claimed, locks))
                 return
-        if len(rivals) >= _MIN_RIVAL_COUNT and (key := _find_contended_key(participation, rivals, locks)):
+        if len(conflicting_attempts) >= _MIN_CONFLICT_COUNT and (
+            key := _find_contended_key(participation, conflicting_attempts, locks)
+        ):
             self._transfer_write(self._add_range(key), participation, is_claim=True)
 
     def wait_for_range(self, participation: ParticipantState) -> Evaluation[None]:
@@ -219,7 +233,7 @@ class ClaimedRanges:
         if claimed in self.queued and sum(not each.is_decided for each in writers) > _MAX_UNDECIDED_COUNT:
             return False
         return (
-            self._roster.alliance.settings.pipelining
+            self._membership_view.alliance.settings.pipelining
             and len(writers) < _MAX_WRITER_COUNT
             and all(each.execution and each.execution.vote_type is VoteType.YES for each in writers)
         )

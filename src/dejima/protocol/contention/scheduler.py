@@ -17,7 +17,7 @@ from dejima.protocol.attempts.coordinator_state import (
 from dejima.protocol.clock import Clock
 from dejima.protocol.contention.coalescing import MIN_COALESCED_COUNT, Coalescer
 from dejima.protocol.contention.hot_keys import HotKeys
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Hint
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.refusals import create_conflict_refusal
@@ -36,7 +36,7 @@ _MAX_HOLD_SECONDS = 0.005
 class Scheduler(BatchPolicy):
     """It is also the policy of the attempts that have one step."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _estimator: LockEstimator
     _hot_keys: HotKeys
@@ -74,7 +74,9 @@ class Scheduler(BatchPolicy):
             if transaction.outcome is not None:
                 continue
             if transaction.waiters and not (transaction.statements or transaction.captured):
-                self._transactions.refuse_transaction(transaction, create_conflict_refusal(self._roster.name))
+                self._transactions.refuse_transaction(
+                    transaction, create_conflict_refusal(self._membership_view.name)
+                )
             elif not transaction.waiters:
                 message = "the write was aborted after its timeout"
                 self._transactions.refuse_overloaded(transaction, "timeout", message)
@@ -156,4 +158,6 @@ class Scheduler(BatchPolicy):
         )
 
     def _get_capacity(self) -> int:
-        return self._roster.alliance.settings.max_active_transactions - self._coordinator.count_active()
+        return (
+            self._membership_view.alliance.settings.max_active_transactions - self._coordinator.count_active()
+        )

@@ -14,7 +14,7 @@ from dejima.protocol.attempts.coordinator_state import CoordinatorState
 from dejima.protocol.attempts.participant_state import Failure, ParticipantState, Phase
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.contention.coalescing import Coalescer
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Batch
 from dejima.protocol.refusals import create_transfer_refusal
 from dejima.protocol.sequencer.locks import LockTable
@@ -22,7 +22,7 @@ from dejima.protocol.sequencer.locks import LockTable
 
 @dataclass(eq=False)
 class Tickets:
-    _roster: Roster
+    _membership_view: MembershipView
     _locks: LockTable
     _attempts: AttemptTable
     _coordinator: Coordinator
@@ -30,7 +30,7 @@ class Tickets:
 
     def add_steps(self, participation: ParticipantState, batch: Batch) -> None:
         """Learn the steps of one delta of a batch from its `batch`, and bind this peer's writes to them."""
-        name = self._roster.name
+        name = self._membership_view.name
         participation.merge_batch(batch)
         if participation.phase is Phase.FAILED:
             return

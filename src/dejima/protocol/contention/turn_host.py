@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import TurnEnd, TurnGrant, TurnRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.ordering import TimestampOrder
@@ -32,7 +32,7 @@ class _Turn:
 class TurnHost:
     """Soft state: locks alone keep transactions serializable, and a lost turn only costs a timeout."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
@@ -106,7 +106,7 @@ class TurnHost:
             if (
                 predecessor is None
                 or self._serial_turn_count > 0
-                or not self._roster.alliance.settings.pipelining
+                or not self._membership_view.alliance.settings.pipelining
             ):
                 return
         origin = next(iter(self._waiting))

@@ -24,7 +24,7 @@ from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.contention.batch_size import MAX_BATCH_SECONDS, BatchSizeLimit
 from dejima.protocol.contention.hot_keys import HotKeys
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Batch, TurnEnd, TurnGrant, TurnRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.ordering import TimestampOrder
@@ -51,7 +51,7 @@ class TurnQueue(BatchPolicy):
     """This peer's writes that wait for a turn from one host."""
 
     _host: str
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
@@ -207,7 +207,7 @@ class TurnQueue(BatchPolicy):
         self._attempt = self._coordinator.start_attempt(transactions, priority, self, batch=batch)
 
     def _update_refusal_ratio(self, attempt: CoordinatorState, refusals: dict[int, Refusal]) -> None:
-        local_count = len(attempt.votes[self._roster.name].refusals or ())
+        local_count = len(attempt.votes[self._membership_view.name].refusals or ())
         ratio = (len(refusals) - local_count) / len(attempt.participation.transactions)
         probe_count = sum(bool(entry.is_probe) for entry in attempt.participation.transactions.values())
         weight = max(0.25, probe_count / (probe_count + _HISTORY_PROBE_COUNT))

@@ -127,7 +127,7 @@ class AbsenceTracker(AbsenceAvoider):
         retained = [record.retained for record in records if record.retained]
         members.difference_update(*(each.definition.members for each in retained if not each.shares))
         members.update(*(each.definition.members for each in retained if each.shares))
-        return members - self._roster.listed_peers
+        return members - self._membership_view.listed_peers
 
     def _update_skipped_rows(self) -> None:
         absences = self._absences.values()

@@ -19,7 +19,7 @@ from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Unavailable
 from dejima.protocol.outbox import Outbox
 
@@ -54,7 +54,7 @@ def _create_report(
 class AbsenceAvoider(ABC):
     """The main process has an `AbsenceTracker`, whose findings each worker gets."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _outbox: Outbox
     _detector: FailureDetector
     _groups: Groups
@@ -117,12 +117,12 @@ class AbsenceAvoider(ABC):
         header.retry_limit = max([header.retry_limit, *(vote.retry_limit for vote in attempt.votes.values())])
         match reason:
             case Failed(refusal) | StepsRefused({0: refusal}) if refusal.status is Status.UNAVAILABLE:
-                header.retry_limit *= refusal.peer != self._roster.name
+                header.retry_limit *= refusal.peer != self._membership_view.name
                 if header.retry_limit:
                     self._announce_member(attempt, refusal.peer)
 
     def _announce_member(self, attempt: CoordinatorState, member: str) -> None:
-        message, name = Unavailable(attempt.participation.header.number, member), self._roster.name
+        message, name = Unavailable(attempt.participation.header.number, member), self._membership_view.name
         self.handle_unavailable(name, message)
         neighbors = self._list_members(attempt.participation.cascade.checksums)
         for peer in sorted({*attempt.votes, *neighbors} - {name, member}):
@@ -130,9 +130,11 @@ class AbsenceAvoider(ABC):
 
     def handle_unavailable(self, sender: str, message: Unavailable) -> None:
         participation, member = self._attempts.participations.get((sender, message.number)), message.member
-        is_other_peer = member != self._roster.name and member in self._roster.alliance.peers
+        is_other_peer = (
+            member != self._membership_view.name and member in self._membership_view.alliance.peers
+        )
         if participation and is_other_peer and (participation.skippable_keys or self.has_table_readers):
-            if member in self._roster.listed_peers:
+            if member in self._membership_view.listed_peers:
                 self._detector.probe_node(member)
             groups = [group for output in participation.cascade.outputs for group in output.groups]
             self.record_absence(_create_report(participation, member, groups, is_unreachable=False))

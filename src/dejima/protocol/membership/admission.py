@@ -13,7 +13,7 @@ from dejima.protocol.membership import member_lists
 from dejima.protocol.membership.groups import MEMBER_STAGES, Groups
 from dejima.protocol.membership.installation import Installer
 from dejima.protocol.membership.proposal import Proposal
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import DefinitionReply, DefinitionRequest, Stage
 from dejima.protocol.outbox import Outbox
 
@@ -23,7 +23,7 @@ _REQUEST_FANOUT = 3
 
 @dataclass(eq=False)
 class Admissions:
-    _roster: Roster
+    _membership_view: MembershipView
     _outbox: Outbox
     _random: Random
     _groups: Groups
@@ -41,10 +41,10 @@ class Admissions:
         record, files = self._groups.records[name], self._installer.files
         if record.stage not in MEMBER_STAGES or not record.definition.has_standing_consent:
             return []
-        allowed_members = set(self._roster.listed_peers)
-        if self._roster.name in (allowlist := files.alliance.get_allowlist(name)).members:
+        allowed_members = set(self._membership_view.listed_peers)
+        if self._membership_view.name in (allowlist := files.alliance.get_allowlist(name)).members:
             allowed_members.intersection_update(allowlist.members)
-        return sorted(set(record.definition.members) - allowed_members - {self._roster.name})
+        return sorted(set(record.definition.members) - allowed_members - {self._membership_view.name})
 
     def create_definition(self, name: str, subject: str, own_proposal: Proposal | None) -> Group | None:
         """Return group `name` after `subject` has joined or left, or None without this member's consent."""
@@ -58,7 +58,7 @@ class Admissions:
         definition = member_lists.add_member(record.definition, subject, allowlist.suspendable)
         has_consent = (
             subject in allowlist.members
-            and subject in self._roster.listed_peers
+            and subject in self._membership_view.listed_peers
             and record.stage is Stage.STARTED
             and not (own_proposal and own_proposal.withdraws_data)
             and self._installer.get_uninstalled_start_files() is None
@@ -72,7 +72,7 @@ class Admissions:
             record is not None
             and record.stage in MEMBER_STAGES
             and record.definition.has_standing_consent
-            and not record.definition.select_suspendable_tables(self._roster.name)
+            and not record.definition.select_suspendable_tables(self._membership_view.name)
         ):
             suspended_members = self._groups.states[request.group].suspended_members
             self._outbox.send(sender, DefinitionReply(request.group, record.definition, suspended_members))
@@ -88,12 +88,12 @@ class Admissions:
         )
 
     def is_listed(self, name: str) -> bool:
-        return self._roster.name in self._installer.files.alliance.get_allowlist(name).members
+        return self._membership_view.name in self._installer.files.alliance.get_allowlist(name).members
 
     def request_definition(self, name: str) -> None:
         allowlist = self._installer.files.alliance.get_allowlist(name)
-        members = self._roster.listed_peers & allowlist.members
-        candidates = sorted(members.difference([self._roster.name], *allowlist.suspendable.values()))
+        members = self._membership_view.listed_peers & allowlist.members
+        candidates = sorted(members.difference([self._membership_view.name], *allowlist.suspendable.values()))
         for member in self._random.sample(candidates, min(_REQUEST_FANOUT, len(candidates))):
             self._outbox.send(member, DefinitionRequest(name))
 
@@ -102,7 +102,7 @@ class Admissions:
         name, allowlist = reply.group, self._installer.files.alliance.get_allowlist(reply.group)
         if not (self.is_joining(name) and sender in allowlist.members):
             return False
-        if self._roster.name in reply.definition.members:
+        if self._membership_view.name in reply.definition.members:
             return False  # The sender has applied the first start or the switch before this peer.
         previous, self.replies[name] = self.replies.get(name), reply
         self._record_earlier_members(name, reply.definition.members)
@@ -118,9 +118,9 @@ class Admissions:
             self._groups.records[name].definition,
             self._installer.files.alliance.get_allowlist(name),
         )
-        members = self._roster.listed_peers & allowlist.members
+        members = self._membership_view.listed_peers & allowlist.members
         if members.issuperset(reply.definition.members) and member_lists.has_same_terms(
             terms, reply.definition
         ):
-            return member_lists.add_member(reply.definition, self._roster.name, terms.suspendable)
+            return member_lists.add_member(reply.definition, self._membership_view.name, terms.suspendable)
         return None

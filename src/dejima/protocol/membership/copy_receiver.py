@@ -19,9 +19,9 @@ from dejima.protocol.membership.base_rows import BaseRows
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT, MAX_CHUNK_ROW_COUNT, KeyQueue
 from dejima.protocol.membership.key_updates import KeyUpdates, describe_key_update
 from dejima.protocol.membership.plan import PROPOSED_SUFFIX
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.row_moves import find_move
 from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import CopyChunk, CopyRequest, CopyState
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
@@ -55,7 +55,7 @@ class RowWriter:
     A deletion that takes other shared rows with it runs only once the source is known to lack those too.
     """
 
-    _roster: Roster
+    _membership_view: MembershipView
     _jobs: JobQueue
     _history: CommitHistory
     _locks: LockTable
@@ -144,7 +144,7 @@ class RowWriter:
     def _write_chunk(
         self, chunk: _ChunkTrial, copy: TrackedCopy, is_join: bool, has_peer_lock: bool
     ) -> Procedure[None]:
-        owner = LockOwner((2**63, self._roster.name, 0))
+        owner = LockOwner((2**63, self._membership_view.name, 0))
         view, rows, position = copy.view, chunk.rows, self._history.position
         copy.absent_keys.difference_update(row[:2] for row in rows)
         copy.absent_keys.update(row[:2] for row in rows if row[2] is None)

@@ -12,7 +12,7 @@ from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Confirm, ReleaseReply, ReleaseRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.transactions.table import TransactionTable
@@ -20,7 +20,7 @@ from dejima.protocol.transactions.table import TransactionTable
 
 @dataclass(eq=False)
 class Evictions:
-    _roster: Roster
+    _membership_view: MembershipView
     _outbox: Outbox
     _groups: Groups
     _consensus: Consensus
@@ -34,7 +34,7 @@ class Evictions:
         self._awaited: dict[tuple[AttemptId, tuple[str, ...]], list[str]] = {}
 
     def request_releases(self) -> None:
-        listed, unacknowledged = self._roster.listed_peers, self._transactions.unacknowledged
+        listed, unacknowledged = self._membership_view.listed_peers, self._transactions.unacknowledged
         self._orphans = {key: record for key, record in self._orphans.items() if key in unacknowledged}
         for attempt_id in unacknowledged:
             if attempt_id[0] not in listed and not (
@@ -42,7 +42,7 @@ class Evictions:
             ):
                 self._consensus.decide_attempt(attempt_id, (), None, self._adopt_orphan)
         records = self._orphans | {
-            (self._roster.name, number): committed.record
+            (self._membership_view.name, number): committed.record
             for number, committed in self._delivery.unconfirmed.items()
             if listed.isdisjoint(committed.remaining)
         }

@@ -12,7 +12,7 @@ from dejima.model.changes import LockKey
 from dejima.model.transactions import Refusal, Status
 from dejima.protocol.interface import ProtocolViolationError
 from dejima.protocol.membership.labels import format_label
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Delta, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord
@@ -66,12 +66,12 @@ _INACTIVE = GroupState((), 0, is_started=False)
 class Groups:
     def __init__(
         self,
-        roster: Roster,
+        membership_view: MembershipView,
         outbox: Outbox,
         records: dict[str, GroupRecord],
         suspended_members: frozenset[str] = frozenset(),
     ) -> None:
-        self._roster = roster
+        self._membership_view = membership_view
         self._outbox = outbox
         self.records: dict[str, GroupRecord] = {}
         self.targets: dict[str, GroupRecord] = {}
@@ -115,8 +115,10 @@ class Groups:
             self.unverified.discard(name)
             return
         state = self.states[name] = self._create_state(record)
-        voters = (member for member in members if member == self._roster.name or member in state.others)
-        self._roster.group_labels[name] = format_label(name, voters)
+        voters = (
+            member for member in members if member == self._membership_view.name or member in state.others
+        )
+        self._membership_view.group_labels[name] = format_label(name, voters)
         if not state.is_started:
             self.unstarted.add(name)
         if self._needs_lock_key(record.definition):
@@ -127,7 +129,7 @@ class Groups:
             }
 
     def _create_state(self, record: GroupRecord) -> GroupState:
-        name, definition = self._roster.name, record.definition
+        name, definition = self._membership_view.name, record.definition
         neighbors = tuple(member for member in definition.members if member != name)
         suspended_members = tuple(sorted(self.suspended_members.intersection(definition.members)))
         blocking_members = {
@@ -149,7 +151,7 @@ class Groups:
         )
 
     def _needs_lock_key(self, definition: Group) -> bool:
-        suspension = self._roster.alliance.suspension
+        suspension = self._membership_view.alliance.suspension
         members = self.suspended_members.union(suspension.members if suspension else ())
         return bool(definition.suspendable) or not members.isdisjoint(definition.members)
 
@@ -201,7 +203,7 @@ class Groups:
         for record in (self.records.get(name), self.targets.get(name), self.expected.get(name)):
             if record is not None and sender in (*record.definition.members, *record.former_members):
                 return _INACTIVE
-        raise ProtocolViolationError(f"{sender} and {self._roster.name} do not share group {name!r}")
+        raise ProtocolViolationError(f"{sender} and {self._membership_view.name} do not share group {name!r}")
 
     def check_sender(self, name: str, sender: str) -> None:
         """Like `get_common_group`. Under standing consent, either side may not know the members."""
@@ -216,8 +218,8 @@ class Groups:
 
     def create_refusal(self, name: str, sender: str = "") -> Refusal:
         """Return why group `name` takes no write, or none from `sender`."""
-        for member in (sender, self._roster.name):
+        for member in (sender, self._membership_view.name):
             if member in self.suspended_members:
                 return create_suspension_refusal(member)
         message = f"group {name} takes no writes until its members' definitions and copies are found equal"
-        return Refusal(Status.UNAVAILABLE, "group_not_started", message, self._roster.name)
+        return Refusal(Status.UNAVAILABLE, "group_not_started", message, self._membership_view.name)

@@ -22,8 +22,8 @@ from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.membership import plan
 from dejima.protocol.membership.groups import MEMBER_STAGES, Groups
 from dejima.protocol.membership.plan import Files
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import GroupRecord, Installed
@@ -114,7 +114,7 @@ class InstallationRequest:
 
 @dataclass(eq=False)
 class Installer:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _jobs: JobQueue
@@ -127,7 +127,7 @@ class Installer:
     _on_installed: Callable[[], None]
 
     def __post_init__(self) -> None:
-        self._owner = LockOwner((0, self._roster.name, 0))
+        self._owner = LockOwner((0, self._membership_view.name, 0))
         self._lock_tick = 0
         self._check: Scan[MigrationVerdict] | None = None
         self._empty_check: Scan[MigrationVerdict] | None = None
@@ -442,6 +442,6 @@ class Installer:
 
     def _update_alliance(self) -> None:
         alliance = plan.describe_records(self._groups.records, self.files).alliance
-        self._roster.listed_peers = alliance.peers.keys()
+        self._membership_view.listed_peers = alliance.peers.keys()
         alliance = replace(alliance, peers=self.record.home_sets, witness_sets=self.record.witness_sets)
-        self._roster.alliance = self.files.alliance if alliance == self.files.alliance else alliance
+        self._membership_view.alliance = self.files.alliance if alliance == self.files.alliance else alliance

@@ -37,11 +37,11 @@ from dejima.protocol.membership.plan import Files, replace_members
 from dejima.protocol.membership.progress import describe_progress
 from dejima.protocol.membership.proposal import Proposal
 from dejima.protocol.membership.resynchronization import Resynchronizer
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.manager import Suspensions
 from dejima.protocol.membership.suspension.state import SuspensionState
 from dejima.protocol.membership.switch import SwitchAttempts, Switches
 from dejima.protocol.membership.tracking import TrackedCopy, Tracker
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.membership.withdrawal import Withdrawals
 from dejima.protocol.messages import CopyRequest, Stage, SummaryRequest, SwitchRequest
 from dejima.protocol.outbox import Outbox
@@ -62,7 +62,7 @@ _Handler = Callable[[str, Any], None]
 class Reconfiguration:
     def __init__(
         self,
-        roster: Roster,
+        membership_view: MembershipView,
         clock: Clock,
         outbox: Outbox,
         random: Random,
@@ -89,7 +89,7 @@ class Reconfiguration:
     ) -> None:
         self._record_earlier_members = record_earlier_members
         self._outbox = outbox
-        self._roster = roster
+        self._membership_view = membership_view
         self._clock = clock
         self._jobs = jobs
         self._runner = runner
@@ -99,7 +99,7 @@ class Reconfiguration:
         self._participant = participant
         self._tracker, scans = tracker, tracker.scans
         self._installer = installer = Installer(
-            roster,
+            membership_view,
             clock,
             outbox,
             jobs,
@@ -111,14 +111,16 @@ class Reconfiguration:
             apply_queue,
             self._restart_proposals,
         )
-        create_writer = partial(RowWriter, roster, jobs, history, locks, apply_queue, tracker)
+        create_writer = partial(RowWriter, membership_view, jobs, history, locks, apply_queue, tracker)
         self._receivers = receivers = Receivers(clock, outbox, random, scans, create_writer)
         self._source = CopySource(
             clock, outbox, jobs, scans, groups, order, attempts, self._find_copy, get_history_start_time
         )
-        switch_attempts = SwitchAttempts(roster, clock, outbox, fencing, attempts, participant, coordinator)
+        switch_attempts = SwitchAttempts(
+            membership_view, clock, outbox, fencing, attempts, participant, coordinator
+        )
         self.suspensions = Suspensions(
-            roster,
+            membership_view,
             clock,
             outbox,
             random,
@@ -140,7 +142,7 @@ class Reconfiguration:
             self._adopt_members,
         )
         self._switches = switches = Switches(
-            roster,
+            membership_view,
             clock,
             outbox,
             switch_attempts,
@@ -153,9 +155,11 @@ class Reconfiguration:
             self.suspensions.find_obstacle,
             self.suspensions.omissions.prepare_join,
         )
-        self._admissions = Admissions(roster, outbox, random, groups, installer, record_earlier_members)
+        self._admissions = Admissions(
+            membership_view, outbox, random, groups, installer, record_earlier_members
+        )
         self._negotiator = Negotiator(
-            roster,
+            membership_view,
             clock,
             outbox,
             random,
@@ -170,9 +174,11 @@ class Reconfiguration:
             self._admissions,
             self.suspensions.omissions,
         )
-        self._evictions = Evictions(roster, outbox, groups, consensus, transactions, attempts, delivery)
+        self._evictions = Evictions(
+            membership_view, outbox, groups, consensus, transactions, attempts, delivery
+        )
         self.resynchronizer = Resynchronizer(
-            roster,
+            membership_view,
             outbox,
             detector,
             fencing,
@@ -193,7 +199,7 @@ class Reconfiguration:
         self._withdrawals = Withdrawals(
             groups, self._negotiator.list_proposals, self._installer.get_uninstalled_start_files
         )
-        self._evicted_rows = EvictedRows(roster.name, groups, scans)
+        self._evicted_rows = EvictedRows(membership_view.name, groups, scans)
         tracker.find_refusal = self._find_refusal
         self.find_read_refusal: Callable[[str], Refusal | None] = lambda _: None
         """Returns the refusal of SQL that could read a partial copy."""
@@ -218,7 +224,7 @@ class Reconfiguration:
         if not may_adopt_members(record.definition, definition):
             return
         record = replace_members(record, definition)
-        if is_removed := self._roster.name not in definition.members:
+        if is_removed := self._membership_view.name not in definition.members:
             record = replace(self.records[name], stage=Stage.JOINING, checksum=None)
         self._groups.set_record(record)
         self._outbox.log(record)
@@ -256,7 +262,7 @@ class Reconfiguration:
         self._installer.request_installation(request)
         if self._fencing.is_resynchronizing and not request.is_dry_run:
             # It installs nothing yet, and may wait for an evicted peer.
-            self._roster.listed_peers = request.files.alliance.peers.keys()
+            self._membership_view.listed_peers = request.files.alliance.peers.keys()
         self.is_active = True
         self._activate_if_stalled()
 

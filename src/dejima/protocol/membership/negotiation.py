@@ -20,10 +20,10 @@ from dejima.protocol.membership.copy_receiver import Receivers
 from dejima.protocol.membership.groups import MEMBER_STAGES, Groups, compute_fingerprint
 from dejima.protocol.membership.installation import Installer
 from dejima.protocol.membership.proposal import Proposal, format_key
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.omissions import Omissions
 from dejima.protocol.membership.switch import Switches
 from dejima.protocol.membership.tracking import TrackedCopy, Tracker
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import DefinitionReply, GroupOffer, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
@@ -37,7 +37,7 @@ _OFFER_LIFETIME_TICKS = 250
 
 @dataclass(eq=False)
 class Negotiator:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _random: Random
@@ -64,7 +64,7 @@ class Negotiator:
         self.repairable_groups: Container[str] = ()
 
     def get_proposal(self, name: str, subject: str) -> Proposal | None:
-        proposal = self.proposals.get(format_key(name, subject, self._roster.name))
+        proposal = self.proposals.get(format_key(name, subject, self._membership_view.name))
         return proposal if proposal and proposal.offer.subject == subject else None
 
     def list_proposals(self, name: str) -> list[Proposal]:
@@ -91,16 +91,16 @@ class Negotiator:
         target = self._groups.targets[name]
         if definition := self._admissions.create_join_definition(name):
             self._create_proposal(
-                replace(target, definition=definition), self._roster.name, is_requested=True
+                replace(target, definition=definition), self._membership_view.name, is_requested=True
             )
         elif plan.needs_switch(record, target):
-            remaining = member_lists.remove_member(record.definition, self._roster.name)
+            remaining = member_lists.remove_member(record.definition, self._membership_view.name)
             is_subject = (
                 record.stage in MEMBER_STAGES
                 and remaining.has_standing_consent
                 and target.definition == remaining
             )
-            self._create_proposal(target, self._roster.name if is_subject else "", is_requested=True)
+            self._create_proposal(target, self._membership_view.name if is_subject else "", is_requested=True)
         for member in self._admissions.list_removed_members(name):
             remaining = member_lists.remove_member(record.definition, member)
             removal = self._create_proposal(self._create_target(name, remaining), member, is_requested=True)
@@ -180,7 +180,7 @@ class Negotiator:
     def _answer_subject_offer(self, sender: str, offer: GroupOffer) -> Proposal | None:
         """Take part if the subject itself asks. After a refusal, no party counts an earlier consent."""
         is_late = self._clock.now < (self._finished_nonces.get(offer.nonce) or 0.0)
-        if is_late or not offer.nonce or offer.subject == self._roster.name:
+        if is_late or not offer.nonce or offer.subject == self._membership_view.name:
             return None
         name = offer.group
         definition = self._admissions.create_definition(name, offer.subject, self.proposals.get(name))
@@ -206,17 +206,23 @@ class Negotiator:
         name = target.group
         record = self._groups.records.get(name, target)
         old_members = record.definition.members if record.stage in MEMBER_STAGES else ()
-        parties = {self._roster.name, *old_members, *target.definition.members} & self._roster.listed_peers
+        parties = {
+            self._membership_view.name,
+            *old_members,
+            *target.definition.members,
+        } & self._membership_view.listed_peers
         offer = GroupOffer(name, compute_fingerprint(target.definition), record.stage, subject=subject)
         offer.nonce, offer.is_requested = 1 + self._random.getrandbits(62), is_requested
         keeps_view = record.stage is Stage.STARTED and plan.has_same_views(record, target)
         # A member that was evicted while it was down does not know that it joins.
         adds_member = not set(target.definition.members) <= set(old_members)
         offer.has_new_view = target.stage is Stage.STARTED and (adds_member or not keeps_view)
-        proposal = Proposal(self._roster.name, target, {self._roster.name: offer}, frozenset(parties))
+        proposal = Proposal(
+            self._membership_view.name, target, {self._membership_view.name: offer}, frozenset(parties)
+        )
         proposal.is_omitted = record.stage is Stage.LEFT and self._fencing.first_identifier > 0
         proposal.is_unlisted = self._admissions.is_joining(name) and not self._admissions.is_listed(name)
-        remaining = member_lists.select_members(record.definition, self._roster.listed_peers)
+        remaining = member_lists.select_members(record.definition, self._membership_view.listed_peers)
         only_evicts = (
             keeps_view
             and remaining != record.definition
@@ -391,12 +397,12 @@ class Negotiator:
         if offer == proposal.offer and self._clock.tick < proposal.send_tick:
             return
         is_wide = proposal.target.definition.is_wide
-        proposal.offers[self._roster.name] = offer
+        proposal.offers[self._membership_view.name] = offer
         proposal.send_tick = self._clock.tick + (
             _WIDE_OFFER_INTERVAL_TICKS if is_wide else _OFFER_INTERVAL_TICKS
         )
         for receiver in sorted(receivers):
-            if receiver != self._roster.name:
+            if receiver != self._membership_view.name:
                 refused_nonce = offer.refused_nonce and proposal.refused_nonces.get(receiver, 0)
                 is_member = self._groups.has_member(offer.group, receiver)
                 self._outbox.send(

@@ -27,9 +27,9 @@ from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
 from dejima.protocol.membership.key_recovery import KeyRecovery
 from dejima.protocol.membership.key_updates import KeyUpdates
 from dejima.protocol.membership.member_lists import has_same_terms
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.state import SuspensionState
 from dejima.protocol.membership.tracking import COPY_ID, TrackedCopy, Tracker
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import CopyChunk, CopyState, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import Identity, PeerCheckpoint, Record
@@ -79,7 +79,7 @@ class _Phase(Enum):
 class Resynchronizer:
     """Copies one group at a time, in rounds, until a round finds the digests of all groups equal."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _outbox: Outbox
     _detector: FailureDetector
     _fencing: Fencing
@@ -124,7 +124,7 @@ class Resynchronizer:
         """Return True when the peer has finished and is registered."""
         fencing = self._fencing
         while fencing.lost_attempts:
-            attempt_id = (self._roster.name, fencing.lost_attempts.pop())
+            attempt_id = (self._membership_view.name, fencing.lost_attempts.pop())
             self._consensus.decide_attempt(attempt_id, (), None, self._delivery.adopt_decision)
         if self._consensus.instances or self._apply_queue.queue:
             return False
@@ -213,13 +213,13 @@ class Resynchronizer:
         Unless one of those has all digests of a group, its unreachable members are needed too.
         """
         members = {member for name in self._list_groups() for member in self._groups.states[name].neighbors}
-        for neighbor in sorted(self._roster.listed_peers & members):
+        for neighbor in sorted(self._membership_view.listed_peers & members):
             is_needed = neighbor in self._sources or not self._detector.is_unreachable(neighbor)
             if is_needed and not self._key_recovery.fetch_digests(neighbor):
                 self._detector.probe_node(neighbor)
                 return False
         for name in self._list_groups():
-            others = sorted(self._roster.listed_peers & set(self._groups.states[name].neighbors))
+            others = sorted(self._membership_view.listed_peers & set(self._groups.states[name].neighbors))
             if not self._key_recovery.check_group(name, others):
                 for neighbor in others:
                     if not self._key_recovery.fetch_digests(neighbor):
@@ -237,7 +237,7 @@ class Resynchronizer:
     def _copy_group(self, remaining_groups: list[str]) -> None:
         name = remaining_groups[-1]
         state, receiver = self._groups.states[name], self._receivers.by_group.get(name)
-        sources = [member for member in state.neighbors if member in self._roster.listed_peers]
+        sources = [member for member in state.neighbors if member in self._membership_view.listed_peers]
         sources = [member for member in sources if member not in self._declining_members]
         if not sources:
             # This peer had not been admitted yet, or all other members are evicted.
@@ -293,7 +293,7 @@ class Resynchronizer:
         plan = self._key_updates.get(name)
         if plan is None or (plan.is_planned and plan.has_failed):
             history, commit_time = chunk.key_history or KeyHistory(), self._fencing.last_commit_time
-            retention_seconds = self._roster.alliance.settings.idempotency_retention_seconds
+            retention_seconds = self._membership_view.alliance.settings.idempotency_retention_seconds
             digests = receiver.queue.copy.digests or {}
             changed_tables = [table for table in chunk.ranges if digests.get(table)]
             is_late = commit_time < history.start_time
@@ -318,7 +318,7 @@ class Resynchronizer:
         return -epoch, *rank
 
     def _is_better_source(self, name: str, candidate: str, current: str) -> bool:
-        if current not in self._roster.listed_peers:
+        if current not in self._membership_view.listed_peers:
             return True
         return self._rank_source(name, candidate) < self._rank_source(name, current)
 
@@ -329,7 +329,9 @@ class Resynchronizer:
         """
         record = self._groups.records[name]
         known, members = set(record.definition.members), definition.members
-        lacks_only_evicted = known < set(members) and known.issuperset(self._roster.listed_peers & members)
+        lacks_only_evicted = known < set(members) and known.issuperset(
+            self._membership_view.listed_peers & members
+        )
         if has_same_terms(record.definition, definition) and (
             definition.has_standing_consent or lacks_only_evicted
         ):

@@ -22,7 +22,7 @@ from dejima.protocol.membership.copy_receiver import Receivers
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.labels import format_label
 from dejima.protocol.membership.proposal import Proposal
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Header, Message, Stage, SwitchRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
@@ -56,7 +56,7 @@ class _Switch:
 class SwitchAttempts:
     """What the switches of groups and of suspensions have in common: attempts with named parties."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _fencing: Fencing
@@ -85,17 +85,22 @@ class SwitchAttempts:
         self, participation: ParticipantState, name: str, members: Iterable[str], checksum: int = 0
     ) -> None:
         """Make the commit need the same `checksum` from each of `members`."""
-        self._roster.group_labels[f"{name}.switch"] = format_label(name, members)
+        self._membership_view.group_labels[f"{name}.switch"] = format_label(name, members)
         participation.cascade.checksums[f"{name}.switch"] = checksum
 
     def announce_parties(self, participation: ParticipantState, name: str, parties: Iterable[str]) -> None:
         self.add_checksum(participation, name, parties)
         if not self.is_enlisted(participation):
-            self._fencing.enlist(self._roster.alliance.peers[participation.header.coordinator], lambda: None)
+            self._fencing.enlist(
+                self._membership_view.alliance.peers[participation.header.coordinator], lambda: None
+            )
         self._participant.send_vote(participation, is_overdue=True)
 
     def is_enlisted(self, participation: ParticipantState) -> bool:
-        return self._roster.alliance.peers[participation.header.coordinator] in self._fencing.enlisted_sets
+        return (
+            self._membership_view.alliance.peers[participation.header.coordinator]
+            in self._fencing.enlisted_sets
+        )
 
     def request_votes(
         self, attempt: CoordinatorState, parties: Iterable[str], create_request: Callable[[str], Message]
@@ -105,13 +110,13 @@ class SwitchAttempts:
         if number in self._coordinator.collecting and self._clock.tick >= (self._send_ticks.get(number) or 0):
             self._send_ticks.put(number, self._clock.tick + _RESEND_TICKS)
             for party in parties:
-                if party != self._roster.name and party not in attempt.votes:
+                if party != self._membership_view.name and party not in attempt.votes:
                     self._outbox.send(party, create_request(party))
 
 
 @dataclass(eq=False)
 class Switches(BatchPolicy):
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _switch_attempts: SwitchAttempts

@@ -9,7 +9,7 @@ from collections import deque
 
 from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import VerifyReply, VerifyRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.apply_queue import ApplyQueue
@@ -21,7 +21,7 @@ class SnapshotBarrier:
 
     def __init__(
         self,
-        roster: Roster,
+        membership_view: MembershipView,
         outbox: Outbox,
         fencing: Fencing,
         groups: Groups,
@@ -30,7 +30,7 @@ class SnapshotBarrier:
     ) -> None:
         self.inbox: deque[tuple[str, VerifyRequest | VerifyReply]] = deque()
         self.send_message = outbox.send
-        self._name = roster.name
+        self._name = membership_view.name
         self._fencing = fencing
         self._groups = groups
         self._order = order

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Floor, FloorRequest
 from dejima.protocol.outbox import Outbox
 
@@ -43,8 +43,10 @@ class _FloorRequest:
 class TimestampOrder:
     """Releases decided attempts in (timestamp, attempt id) order, once no undecided one can precede them."""
 
-    def __init__(self, roster: Roster, clock: Clock, outbox: Outbox, last_timestamp: int) -> None:
-        self._roster = roster
+    def __init__(
+        self, membership_view: MembershipView, clock: Clock, outbox: Outbox, last_timestamp: int
+    ) -> None:
+        self._membership_view = membership_view
         self._clock = clock
         self._outbox = outbox
         self.released_timestamp = 0
@@ -195,7 +197,7 @@ class TimestampOrder:
         overdue_seconds = self._get_overdue_seconds()
         blockers = [each for each in self._lower_bounds.items() if each[1] <= blocked_timestamp]
         for attempt_id, lower_bound in blockers:
-            is_own = attempt_id[0] == self._roster.name
+            is_own = attempt_id[0] == self._membership_view.name
             if (request := self._floor_requests.get(attempt_id)) is not None:
                 self._check_answer(attempt_id, request)
                 due_time = request.retry_time
@@ -225,7 +227,7 @@ class TimestampOrder:
         return _OVERDUE_FACTOR * self._lag_seconds + _OVERDUE_MARGIN_SECONDS
 
     def _get_answer_timeout(self) -> float:
-        seal_seconds = self._roster.alliance.settings.seal_timeout_ms / 1000
+        seal_seconds = self._membership_view.alliance.settings.seal_timeout_ms / 1000
         return max(_OVERDUE_FACTOR * self._lag_seconds, _EARLY_SEAL_FRACTION * seal_seconds)
 
     def _check_answer(self, attempt_id: AttemptId, request: _FloorRequest) -> None:

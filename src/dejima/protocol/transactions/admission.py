@@ -13,7 +13,7 @@ from dejima.model.changes import WRITE, LockSet
 from dejima.model.transactions import Refusal
 from dejima.protocol.backlog import LIMIT_LIFETIME_SECONDS
 from dejima.protocol.clock import Clock
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import AdmissionLimit
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.refusals import create_overload_refusal
@@ -45,8 +45,8 @@ def compute_session_template(earlier_templates: tuple[int, ...], locks: LockSet)
 
 
 class Admission:
-    def __init__(self, roster: Roster, clock: Clock) -> None:
-        self._roster = roster
+    def __init__(self, membership_view: MembershipView, clock: Clock) -> None:
+        self._membership_view = membership_view
         self._clock = clock
         self.routes: dict[Transaction, Route] = {}
         """Of the open writes that are admitted for good."""
@@ -151,7 +151,7 @@ class Admission:
             self._limits[member] = min(limit, self._limits.get(member, limit))
 
     def _has_member(self, route: Route, member: str) -> bool:
-        groups = self._roster.alliance.groups
+        groups = self._membership_view.alliance.groups
         return any(name in groups and member in groups[name].members for name in route)
 
     def _find_fullest_member(

@@ -16,7 +16,7 @@ from dejima.protocol.contention.hot_keys import HotKeys
 from dejima.protocol.interface import ReplyCallback
 from dejima.protocol.key_digests import KeyDigester
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.locks import LockTable
 from dejima.protocol.transactions.results import StoredResult, compute_fingerprint
@@ -26,7 +26,7 @@ from dejima.protocol.transactions.transaction import Transaction
 
 @dataclass(eq=False)
 class ClientRequests:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
@@ -66,10 +66,10 @@ class ClientRequests:
         """The database may hold a commit of the key, so a refusal could be false."""
         self._release_session(transaction)
         message = (
-            f"the database of peer {self._roster.name} does not answer, so this request did not run; "
-            "it cannot tell whether an earlier one with this key did"
+            f"the database of peer {self._membership_view.name} does not answer, so this request did not "
+            "run; it cannot tell whether an earlier one with this key did"
         )
-        refusal = Refusal(Status.PENDING, "key_history_unknown", message, self._roster.name)
+        refusal = Refusal(Status.PENDING, "key_history_unknown", message, self._membership_view.name)
         self._outbox.reply(transaction.waiters[0][1], Outcome(Status.PENDING, error=refusal))
 
     def _release_session(self, transaction: Transaction) -> None:
@@ -100,7 +100,7 @@ class ClientRequests:
         fingerprint = earlier.fingerprint
         if not transaction.fingerprint.startswith(fingerprint) and transaction.key_digest != fingerprint:
             message = f"idempotency key {transaction.key!r} was already used with other statements"
-            refusal = Refusal(Status.INVALID, "idempotency_key_reused", message, self._roster.name)
+            refusal = Refusal(Status.INVALID, "idempotency_key_reused", message, self._membership_view.name)
             self._outbox.reply(reply, Outcome(Status.INVALID, error=refusal))
         elif isinstance(earlier, StoredResult):
             self._outbox.reply(reply, earlier.outcome)
@@ -122,7 +122,7 @@ class ClientRequests:
 
     def _expire_waiters(self, transaction: Transaction) -> None:
         """Refuse a write that nobody waits for, if it cannot commit. Otherwise report `pending`."""
-        now, name = self._clock.now, self._roster.name
+        now, name = self._clock.now, self._membership_view.name
         if transaction.outcome is None and all(deadline <= now for deadline, _ in transaction.waiters):
             refusal = Refusal(
                 Status.OVERLOADED, "timeout", "the write reached no decision within its timeout", name
@@ -149,7 +149,8 @@ class ClientRequests:
 
     def _is_sealing(self, holder: ParticipantState) -> bool:
         return (
-            holder.header.coordinator != self._roster.name and holder.attempt_id in self._consensus.instances
+            holder.header.coordinator != self._membership_view.name
+            and holder.attempt_id in self._consensus.instances
         )
 
     def _find_unresolved_holder(self, participation: ParticipantState) -> Refusal | None:

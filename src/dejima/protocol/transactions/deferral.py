@@ -11,8 +11,8 @@ from dejima.model.transactions import Refusal, Status
 from dejima.protocol.clock import Clock
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.state import OUTAGE_MEMORY_SECONDS, is_suspension
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.refusals import MEMBER_SUSPENDED
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.transactions.transaction import Transaction
@@ -27,7 +27,7 @@ _RETRY_SECONDS = 0.25
 class RefusalDeferrer:
     """A deferred write stays open, so its key is `pending`, and it holds no lock and no admission slot."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _detector: FailureDetector
     _groups: Groups
@@ -42,7 +42,7 @@ class RefusalDeferrer:
 
     def record_epochs(self, epochs: Mapping[str, int]) -> None:
         """A refusal that was sent before a suspension can arrive after it."""
-        for member in epochs.keys() - {self._roster.name}:
+        for member in epochs.keys() - {self._membership_view.name}:
             seconds = _RETRY_SECONDS if is_suspension(epochs[member]) else OUTAGE_MEMORY_SECONDS
             self._end_times[member] = self._clock.now + seconds
 

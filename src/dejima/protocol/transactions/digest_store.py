@@ -15,7 +15,7 @@ from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.key_digests import DIGEST_BYTES
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import KeyDigestGaps, KeyDigestsSaved
@@ -30,7 +30,7 @@ REPLY_BLOCK_COUNT = 16
 class KeyDigestStore:
     """Until its block is full, a digest is durable in the log: first with its vote, then in checkpoints."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _jobs: JobQueue
@@ -97,7 +97,7 @@ class KeyDigestStore:
 
     def _list_missed_groups(self) -> dict[str, tuple[str, ...]]:
         """Return the other members of each group whose writes this peer misses, because it is suspended."""
-        name, records = self._roster.name, self._groups.records
+        name, records = self._membership_view.name, self._groups.records
         return {
             group: state.neighbors
             for group, state in self._groups.states.items()
@@ -144,7 +144,9 @@ class KeyDigestStore:
         blocks = [first or second for first, second in zip(unapplied_blocks, stored_blocks, strict=True)]
         digests = b"".join([latest_digests, *filter(None, blocks)])
         self._record_joins()
-        start_time = self.read_retention_time() - self._roster.alliance.settings.idempotency_retention_seconds
+        start_time = (
+            self.read_retention_time() - self._membership_view.alliance.settings.idempotency_retention_seconds
+        )
         joined_groups = tuple(
             name
             for name, join_time in self._gaps.retention_join_times.items()

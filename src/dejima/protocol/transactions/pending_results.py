@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from dejima.engine.interface import Commit
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.records import PendingResults
 from dejima.protocol.sequencer.apply_queue import ApplyQueue, QueuedCommit
 from dejima.protocol.transactions.results import StoredResult
@@ -24,12 +24,12 @@ class PendingResultKeeper:
 
     def __init__(
         self,
-        roster: Roster,
+        membership_view: MembershipView,
         clock: Clock,
         apply_queue: ApplyQueue,
         recovered: Mapping[AttemptId, PendingResults | None],
     ) -> None:
-        self._roster = roster
+        self._membership_view = membership_view
         self._clock = clock
         self._apply_queue = apply_queue
         self._recovered = {
@@ -52,7 +52,9 @@ class PendingResultKeeper:
 
     def renew_results(self, attempt_id: AttemptId, transactions: list[Transaction]) -> None:
         """Restart the retention of the results that are about to be reported, if they are late."""
-        max_seconds = _MAX_PENDING_FRACTION * self._roster.alliance.settings.idempotency_retention_seconds
+        max_seconds = (
+            _MAX_PENDING_FRACTION * self._membership_view.alliance.settings.idempotency_retention_seconds
+        )
         is_late = self._clock.now - self._get_start_time(attempt_id, transactions) > max_seconds
         if is_late and (results := self.collect_results(attempt_id, transactions).results):
             self.by_key.update(results)

@@ -16,7 +16,7 @@ from dejima.model.changes import EXCLUSIVE, LockKey, LockSet
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.clock import Clock
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.reservation_messages import (
@@ -72,7 +72,7 @@ class Reservation:
 
 @dataclass(eq=False)
 class Reservations:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _random: Random
@@ -92,8 +92,8 @@ class Reservations:
     def record_conflict(self, locks: LockSet) -> None:
         """A session that held `locks` has lost them to another write."""
         if (
-            not self._roster.alliance.settings.contention_queues
-            or self._roster.protocol_level < _PROTOCOL_LEVEL
+            not self._membership_view.alliance.settings.contention_queues
+            or self._membership_view.protocol_level < _PROTOCOL_LEVEL
         ):
             return
         keys, now = list_exclusive_keys(locks), self._clock.now
@@ -104,7 +104,7 @@ class Reservations:
             self._conflict_times.put(key, now)
         queue = self._find_queue(keys)
         if queue is None and repeated:
-            queue = self._update_queue((self._roster.name, self._random.getrandbits(63)), repeated)
+            queue = self._update_queue((self._membership_view.name, self._random.getrandbits(63)), repeated)
         if queue is not None:
             queue.needs_notice, queue.expiry_time = True, now + _QUEUE_LIFETIME_SECONDS
             queue.is_suspended = False
@@ -168,7 +168,7 @@ class Reservations:
                 queue is not None
                 and key in queue.keys
                 and queue.expiry_time > self._clock.now
-                and queue.name[0] in self._roster.listed_peers
+                and queue.name[0] in self._membership_view.listed_peers
             ):
                 return queue
         return None

@@ -38,7 +38,7 @@ from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Batch
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import (
@@ -59,7 +59,7 @@ _MAX_SESSION_ABORT_COUNT = 3
 
 @dataclass(eq=False)
 class RetryTable:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
@@ -86,7 +86,9 @@ class RetryTable:
                 and transaction.outcome is None
                 and not self._keep_locks(transaction, reason)
             ):
-                self._transactions.refuse_transaction(transaction, create_conflict_refusal(self._roster.name))
+                self._transactions.refuse_transaction(
+                    transaction, create_conflict_refusal(self._membership_view.name)
+                )
         return retries
 
     def refuse_step(self, transaction: Transaction, refusal: Refusal) -> None:
@@ -104,7 +106,7 @@ class RetryTable:
             return self.refuse_step(transaction, refusal)
         self._delivery.wait_for_applies(
             attempt.participation.header.number,
-            (self._roster.name, refusal.peer),
+            (self._membership_view.name, refusal.peer),
             partial(self._refuse_if_open, transaction, refusal),
         )
 

@@ -13,7 +13,7 @@ from dejima.model.transactions import Outcome, Refusal, Statement, Status
 from dejima.protocol.clock import TICK_SECONDS, Clock, get_size_allowance
 from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.protocol.job_queue import JobQueue
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.refusals import create_conflict_refusal
 from dejima.protocol.sequencer.history import CommitHistory
@@ -82,7 +82,7 @@ class Session(LockOwner):
 class Sessions:
     """`PeerService` documents the public methods."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _jobs: JobQueue
@@ -97,13 +97,17 @@ class Sessions:
         self._ages = ConflictAges(self._clock)
         self.open_sessions: dict[int, Session] = {}
         self._session_ids = count(1)
-        self._conflict = Outcome(Status.OVERLOADED, error=create_conflict_refusal(self._roster.name))
+        self._conflict = Outcome(Status.OVERLOADED, error=create_conflict_refusal(self._membership_view.name))
         self._clock.add_timer(self._handle_tick, lambda: any(map(_needs_ticks, self.open_sessions.values())))
 
     def begin_session(self, on_abort: ReplyCallback | None, age_seconds: float) -> int:
         session_id = next(self._session_ids)
         self._history.reader_count += session_id == 1  # The snapshots of sessions begin outside the protocol.
-        rank = (self._order.create_timestamp() - int(age_seconds * 1e6), self._roster.name, session_id)
+        rank = (
+            self._order.create_timestamp() - int(age_seconds * 1e6),
+            self._membership_view.name,
+            session_id,
+        )
         self.open_sessions[session_id] = Session(rank, on_abort)
         return session_id
 
@@ -132,7 +136,7 @@ class Sessions:
 
     def cancel_session_request(self, session_id: int) -> None:
         message = "the client canceled the statement"
-        refusal = Refusal(Status.INVALID, "query_canceled", message, self._roster.name)
+        refusal = Refusal(Status.INVALID, "query_canceled", message, self._membership_view.name)
         if (session := self.open_sessions.get(session_id)) is not None and session.request is not None:
             self._refuse_request(session, refusal)
 
@@ -159,7 +163,10 @@ class Sessions:
         transaction = Transaction(captured.statements, session.rank[0], self._clock.now, idempotency_key)
         transaction.captured, transaction.may_delegate = captured, False
         transaction.session, transaction.session_locks = session, session.held_locks
-        if captured.connection_id is not None or len(captured.operations) > self._roster.max_inline_rows:
+        if (
+            captured.connection_id is not None
+            or len(captured.operations) > self._membership_view.max_inline_rows
+        ):
             transaction.may_queue, transaction.max_step_count = False, 1
         transaction.session_templates = session.templates
         transaction.has_inherited_age = session.inherited_age is not None
@@ -291,10 +298,10 @@ class Sessions:
                 break
             self._check_lock_wait(session)
             yield wait
-        result, max_row_count = trial.steps[0], self._roster.alliance.settings.max_changed_rows
+        result, max_row_count = trial.steps[0], self._membership_view.alliance.settings.max_changed_rows
         refusal = result.refusal
         if len(session.operations) + len(result.operations) > max_row_count:
-            refusal = build_row_limit_error(max_row_count).build_refusal(self._roster.name)
+            refusal = build_row_limit_error(max_row_count).build_refusal(self._membership_view.name)
         if refusal is not None:
             return self._finish_request(session, Outcome(refusal.status, error=refusal))
         session.statements.append(statement)
@@ -312,7 +319,7 @@ class Sessions:
             self._skip_reservation(session)  # The rows may well be free.
         elif request.has_own_timeout:
             message = "another transaction holds a lock that the statement needs"
-            refusal = Refusal(Status.OVERLOADED, "lock_not_available", message, self._roster.name)
+            refusal = Refusal(Status.OVERLOADED, "lock_not_available", message, self._membership_view.name)
             self._refuse_request(session, refusal)
         else:
             self._abort_session(session)

@@ -12,7 +12,7 @@ from dejima.model.transactions import MemberReplies, Outcome, Refusal, Status
 from dejima.protocol.clock import Clock
 from dejima.protocol.identifiers import AttemptId, format_attempt_id
 from dejima.protocol.interface import ReplyCallback
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import DelegateReply, Rejected
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.recent import RecentMap
@@ -41,7 +41,7 @@ KeyCallback = Callable[[Transaction | StoredResult | None], None]
 
 @dataclass(eq=False)
 class TransactionTable:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _locks: LockTable
@@ -50,7 +50,7 @@ class TransactionTable:
     recovered_attempts: InitVar[Mapping[AttemptId, PendingResults | None]]
 
     def __post_init__(self, recovered_attempts: Mapping[AttemptId, PendingResults | None]) -> None:
-        self.admission = Admission(self._roster, self._clock)
+        self.admission = Admission(self._membership_view, self._clock)
         self.shared_templates: RecentMap[int, bool | None] = RecentMap(512)
         """By statement template, whether its last write was shared or local. None if it must run alone."""
         self._last_id_number = 0
@@ -76,7 +76,9 @@ class TransactionTable:
         self._early_keys: RecentMap[str, bool] = RecentMap(2048)
         """Keys that were reported before the rest of their attempt."""
         self._recent_refusals: RecentMap[str, Outcome] = RecentMap(2048)
-        self._keeper = PendingResultKeeper(self._roster, self._clock, self._apply_queue, recovered_attempts)
+        self._keeper = PendingResultKeeper(
+            self._membership_view, self._clock, self._apply_queue, recovered_attempts
+        )
         self._clock.add_timer(self._retry_lookups, lambda: self._lookup.waiting)
 
     def _retry_lookups(self) -> None:
@@ -184,7 +186,7 @@ class TransactionTable:
 
     def _create_id(self, kind: str) -> str:
         self._last_id_number = max(self._last_id_number + 1, int(self._clock.now * 1e6))
-        return f"{self._roster.name}-{kind}-{self._last_id_number:x}"
+        return f"{self._membership_view.name}-{kind}-{self._last_id_number:x}"
 
     def _report_commit(self, transaction: Transaction) -> None:
         if transaction.replies is not None and not transaction.replies.decision_time:
@@ -202,7 +204,9 @@ class TransactionTable:
             self.unreachable_peers.add(refusal.peer)
         transaction.attempt_id = None
         transaction.outcome = outcome = Outcome(refusal.status, self._create_id("refused"), error=refusal)
-        is_remote = refusal.peer != self._roster.name and refusal.peer in self._roster.listed_peers
+        is_remote = (
+            refusal.peer != self._membership_view.name and refusal.peer in self._membership_view.listed_peers
+        )
         if refusal.status is Status.REJECTED and is_remote and transaction.source is None:
             rule = refusal.message if refusal.code == RULE_REJECTED else ""
             self._outbox.send(refusal.peer, Rejected(refusal.code, rule))
@@ -229,11 +233,13 @@ class TransactionTable:
             self.refuse_transaction(transaction, refusal)
 
     def refuse_overloaded(self, transaction: Transaction, code: str, message: str) -> None:
-        self.refuse_transaction(transaction, Refusal(Status.OVERLOADED, code, message, self._roster.name))
+        self.refuse_transaction(
+            transaction, Refusal(Status.OVERLOADED, code, message, self._membership_view.name)
+        )
 
     def refuse_if_full(self, transaction: Transaction) -> bool:
         """Refuse a new write beyond `max_queued_transactions`, or a client's beyond an admission limit."""
-        limit = self._roster.alliance.settings.max_queued_transactions
+        limit = self._membership_view.alliance.settings.max_queued_transactions
         transaction.is_likely_local = self.shared_templates.get(transaction.get_template()) is False
         if len(self.open_transactions) > limit:
             self.refuse_overloaded(
@@ -244,13 +250,13 @@ class TransactionTable:
         return transaction.outcome is not None
 
     def refuse_if_late(self, transaction: Transaction, *, may_be_local: bool = False) -> bool:
-        limit_ms = self._roster.alliance.settings.max_queue_delay_ms
+        limit_ms = self._membership_view.alliance.settings.max_queue_delay_ms
         start_time = max(
             transaction.arrival_time, transaction.deferral_end_time, self._clock.get_backlog_end_time()
         )
         if is_late := self._clock.now - start_time > limit_ms / 1000:
             message = f"the write could not start within max_queue_delay_ms={limit_ms}"
-            refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, self._roster.name)
+            refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, self._membership_view.name)
             if may_be_local and not self.admission.list_routes(transaction.get_template()):
                 self.late_writes[transaction] = refusal
             else:

@@ -8,14 +8,16 @@ from dejima.protocol.clock import TICK_SECONDS, Clock
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.absence_avoidance import AbsenceAvoider, AbsenceReport
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.workers import channel_messages as channel
 
 
 class WorkerLinks(LinkMonitor):
-    def __init__(self, roster: Roster, clock: Clock, outbox: Outbox, requests: list[channel.Request]) -> None:
-        super().__init__(roster, clock, outbox)
+    def __init__(
+        self, membership_view: MembershipView, clock: Clock, outbox: Outbox, requests: list[channel.Request]
+    ) -> None:
+        super().__init__(membership_view, clock, outbox)
         self._requests = requests
 
     def set_health(self, health: channel.Health) -> None:

@@ -12,7 +12,7 @@ from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.interface import InvalidStateError
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Query
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.ordering import TimestampOrder
@@ -70,14 +70,14 @@ class WorkerDelivery(Delivery):
 
     def __init__(
         self,
-        roster: Roster,
+        membership_view: MembershipView,
         clock: Clock,
         outbox: Outbox,
         order: TimestampOrder,
         attempts: AttemptTable,
         requests: list[Request],
     ) -> None:
-        super().__init__(roster, clock, outbox, order, attempts)
+        super().__init__(membership_view, clock, outbox, order, attempts)
         self._requests = requests
 
     def answer_query(self, sender: str, number: int) -> None:

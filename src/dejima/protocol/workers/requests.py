@@ -16,7 +16,7 @@ from dejima.protocol.consensus.witness_messages import CommitRecord
 from dejima.protocol.contention.ranges import changes_span, find_claim_span, merge_spans
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.links import LinkMonitor
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Delta, Floor, FloorRequest, Header
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import Prepared
@@ -50,7 +50,7 @@ class _RangeHead(NamedTuple):
 
 @dataclass(eq=False)
 class RequestServer:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _links: LinkMonitor
@@ -102,7 +102,7 @@ class RequestServer:
         self, route_request: Callable[[str, FloorRequest], None], sender: str, request: FloorRequest
     ) -> None:
         """Answer this peer's own order at once, so that a slow worker delays no other commit here."""
-        name = self._roster.name
+        name = self._membership_view.name
         attempt = self._attempts.participations.get((name, request.number))
         if sender != name or type(attempt) is not RemoteAttempt:
             return route_request(sender, request)
@@ -135,7 +135,7 @@ class RequestServer:
         link.unopened_headers.pop(attempt_id, None)
         if attempt_id in self._attempts.participations:
             link.send_notice(channel.Redirect(request.handle))
-        elif header.coordinator == self._roster.name or (
+        elif header.coordinator == self._membership_view.name or (
             self._router.may_delegate(header) and attempt_id not in self._attempts.finished
         ):
             attempt = RemoteAttempt(header, self._clock, link, request.handle, request.handover_count)
@@ -149,7 +149,7 @@ class RequestServer:
 
     def _may_move(self, attempt: RemoteAttempt) -> bool:
         """Return whether the worker has all inputs of `attempt`, and has sent no result of them."""
-        return not attempt.is_validated and attempt.header.coordinator != self._roster.name
+        return not attempt.is_validated and attempt.header.coordinator != self._membership_view.name
 
     def _move_attempt(
         self, attempt: RemoteAttempt, target: WorkerLink | None, range_key: LockKey | None = None
@@ -166,7 +166,7 @@ class RequestServer:
         """Have the main process evaluate `attempt`, or else the next attempt of its write."""
         self._router.retain_write(attempt.header)
         if (
-            attempt.header.coordinator == self._roster.name
+            attempt.header.coordinator == self._membership_view.name
             and attempt.attempt_id in self._consensus.instances
         ):
             return  # `Ended` would tell its worker that the witnesses have chosen the abort.
@@ -181,7 +181,7 @@ class RequestServer:
         if attempt.is_decided:
             return
         self._outbox.counters["adopted_attempts"] += 1
-        if attempt.header.coordinator != self._roster.name:
+        if attempt.header.coordinator != self._membership_view.name:
             self._attempts.fail_attempt(attempt, Failure())
             if attempt.awaited_locks is not None:
                 self._locks.cancel_wait(attempt)
@@ -203,7 +203,7 @@ class RequestServer:
         if not request.is_abort:
             attempt.trace = None
         self._attempts.discard_attempt(attempt)
-        if attempt.header.coordinator == self._roster.name:
+        if attempt.header.coordinator == self._membership_view.name:
             self._delivery.schedule_trim()
 
     # Trials.
@@ -215,7 +215,7 @@ class RequestServer:
         key, attempt.is_claim = request.range_key, request.range_key is not None
         slot = compute_range_slot(key) if key else compute_number_slot(attempt.header.number)
         self._router.slot_table.loads[slot] += len(request.locks)
-        if key and attempt.header.coordinator == self._roster.name:
+        if key and attempt.header.coordinator == self._membership_view.name:
             self._record_head(link, key, request.locks)
         elif self._heads and not key and self._move_to_range(link, attempt, request.locks):
             return

@@ -17,7 +17,7 @@ from dejima.protocol.consensus.witness_messages import WatchReply
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.interface import MessageHandlers
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Confirm, Delta, Header
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.workers import slots
@@ -36,7 +36,7 @@ _Target = tuple[WorkerLink | None, int, LockKey | None]
 
 @dataclass(eq=False)
 class AttemptRouter:
-    _roster: Roster
+    _membership_view: MembershipView
     _estimator: LockEstimator
     _fencing: Fencing
     _groups: Groups
@@ -58,19 +58,21 @@ class AttemptRouter:
         for each in (*slots.PARTICIPANT_MESSAGES, messages.Recheck):
             peer_handlers[each] = partial(self._route_message, peer_handlers[each], "")
         for other in slots.COORDINATOR_MESSAGES:
-            peer_handlers[other] = partial(self._route_message, peer_handlers[other], self._roster.name)
+            peer_handlers[other] = partial(
+                self._route_message, peer_handlers[other], self._membership_view.name
+            )
         witness_handlers[WatchReply] = partial(
-            self._route_message, witness_handlers[WatchReply], self._roster.name
+            self._route_message, witness_handlers[WatchReply], self._membership_view.name
         )
 
     def may_delegate(self, header: Header) -> bool:
         """Return whether a worker may begin another peer's attempt with `header` now."""
-        roster = self._roster
+        membership_view = self._membership_view
         return (
             bool(self.slot_table.owners)
-            and roster.alliance.peers.get(header.coordinator) in self._fencing.enlisted_sets
-            and header.protocol_level <= roster.protocol_level
-            and not slots.needs_main_process(header, roster.name)
+            and membership_view.alliance.peers.get(header.coordinator) in self._fencing.enlisted_sets
+            and header.protocol_level <= membership_view.protocol_level
+            and not slots.needs_main_process(header, membership_view.name)
             and not (self._retained_writes and get_write_id(header) in self._retained_writes)
         )
 

@@ -19,7 +19,7 @@ from dejima.protocol.links import LinkMonitor
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.absence import AbsenceTracker
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import FloorRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.history import CommitHistory
@@ -44,7 +44,7 @@ class _Worker:
 class Sequencer:
     """The driver calls its public methods, and then polls the peer."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
@@ -170,8 +170,13 @@ class Sequencer:
 
     def update_workers(self) -> bool:
         """Tell the workers what has changed. Return whether attempts may have been taken over."""
-        roster, is_stopping = self._roster, False
-        configuration = (roster.alliance, roster.listed_peers, roster.protocol_level, self._groups.version)
+        membership_view, is_stopping = self._membership_view, False
+        configuration = (
+            membership_view.alliance,
+            membership_view.listed_peers,
+            membership_view.protocol_level,
+            self._groups.version,
+        )
         if self._configuration is not None and not (
             self._is_steady() and configuration == self._configuration
         ):
@@ -201,16 +206,16 @@ class Sequencer:
         return is_stopping
 
     def _start_worker(self, index: int, worker: _Worker) -> None:
-        roster = self._roster
+        membership_view = self._membership_view
         self._generation += 1
         worker.link = WorkerLink(self._generation, worker.outbox)
         start = channel.Start(
             self._generation,
             index,
-            roster.name,
-            roster.alliance,
-            list(roster.listed_peers),
-            roster.protocol_level,
+            membership_view.name,
+            membership_view.alliance,
+            list(membership_view.listed_peers),
+            membership_view.protocol_level,
             self._fencing.boot,
             self._groups.records.copy(),
             self._groups.suspended_members,

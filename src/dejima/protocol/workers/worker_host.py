@@ -13,7 +13,7 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.witness_messages import CommitRecord, IncarnationVector, WatchReply
 from dejima.protocol.identifiers import PRIVATE_BIT, AttemptId
 from dejima.protocol.interface import Effects, MessageHandlers, ProtocolViolationError
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Batch, Delta
 from dejima.protocol.recent import RecentMap
 from dejima.protocol.sequencer.ordering import TimestampOrder
@@ -43,11 +43,11 @@ class WorkerHost(AttemptHost):
         requests: list[channel.Request],
     ) -> None:
         """The caller sends what this object appends to `requests`."""
-        roster, clock = Roster(start.name, start.alliance), Clock(now)
-        roster.protocol_level = start.protocol_level
-        roster.listed_peers = dict.fromkeys(start.listed_peers, "").keys()
+        membership_view, clock = MembershipView(start.name, start.alliance), Clock(now)
+        membership_view.protocol_level = start.protocol_level
+        membership_view.listed_peers = dict.fromkeys(start.listed_peers, "").keys()
         self._requests = requests
-        super().__init__(roster, clock, estimator, start.groups, start.suspended_members, position)
+        super().__init__(membership_view, clock, estimator, start.groups, start.suspended_members, position)
         outbox, detector, groups = self._outbox, self._detector, self._groups
         self.slot_mask = 0
         self._next_expedite_time = 0.0
@@ -55,12 +55,12 @@ class WorkerHost(AttemptHost):
         """The attempts that the sequencer assigns, because it has got one of their deltas."""
         self._fencing = boot = WorkerBoot(start.boot, set(start.alliance.witness_sets))
         self._consensus = WorkerProposer(self._send_proposal)
-        self._order = TimestampOrder(roster, clock, outbox, 0)
+        self._order = TimestampOrder(membership_view, clock, outbox, 0)
         self._attempts = attempts = WorkerAttemptTable(
-            roster, clock, outbox, self._locks, self._runner, boot, requests
+            membership_view, clock, outbox, self._locks, self._runner, boot, requests
         )
-        self._delivery = WorkerDelivery(roster, clock, outbox, self._order, attempts, requests)
-        self._absences = WorkerAbsences(roster, outbox, detector, groups, attempts, requests)
+        self._delivery = WorkerDelivery(membership_view, clock, outbox, self._order, attempts, requests)
+        self._absences = WorkerAbsences(membership_view, outbox, detector, groups, attempts, requests)
         self._absences.has_table_readers = estimator.reads_absent_members()
         self._transfer = DeltaTransfer(clock, outbox, random, detector, groups, attempts)
         self._assemble_roles(random, attempts, {}, None, attempts)
@@ -89,8 +89,8 @@ class WorkerHost(AttemptHost):
         }
 
     def _create_monitors(self) -> tuple[WorkerLinks, WorkerDetector]:
-        links = WorkerLinks(self._roster, self._clock, self._outbox, self._requests)
-        return links, WorkerDetector(self._roster, self._clock, self._outbox, links, self._requests)
+        links = WorkerLinks(self._membership_view, self._clock, self._outbox, self._requests)
+        return links, WorkerDetector(self._membership_view, self._clock, self._outbox, links, self._requests)
 
     def set_time(self, now: float) -> None:
         if now != self._clock.wall_time:
@@ -115,7 +115,7 @@ class WorkerHost(AttemptHost):
             self._forwarded.put(attempt_id, True)
         elif (message_type in slots.PARTICIPANT_MESSAGES and (sender, message.number) in participations) or (
             message_type in slots.COORDINATOR_MESSAGES
-            and (self._roster.name, message.number) in participations
+            and (self._membership_view.name, message.number) in participations
         ):
             return self._handlers[message_type](sender, message)
         self._requests.append(channel.Forwarded(sender, message))
@@ -147,7 +147,7 @@ class WorkerHost(AttemptHost):
         loopback, locks, voters = self._outbox.loopback, self._locks, self._attempts.pending_voters
         while True:
             while loopback:
-                self.handle_message(self._roster.name, loopback.popleft())
+                self.handle_message(self._membership_view.name, loopback.popleft())
             if locks.woken or locks.blocked:
                 self._expedite_outcomes()
                 self._handle_lock_events()
@@ -169,7 +169,7 @@ class WorkerHost(AttemptHost):
         return (
             self.slot_mask != 0
             and not (attempt_id in self._forwarded or attempt_id in self._attempts.finished)
-            and not slots.needs_main_process(delta.header, self._roster.name)
+            and not slots.needs_main_process(delta.header, self._membership_view.name)
             and sender not in self._detector.unreachable  # The sequencer must learn of its return.
             and self._groups.get_common_group(delta.group, sender).accepts_delta(delta)
             and bool(self.slot_mask >> slots.select_evaluation_slot(delta, self._estimator) & 1)
@@ -185,7 +185,7 @@ class WorkerHost(AttemptHost):
     def _add_transferred_steps(self, participation: ParticipantState, batch: Batch) -> None:
         """The main process has the tickets of this peer's own writes."""
         participation.merge_batch(batch)
-        if slots.has_own_step(batch, self._roster.name):
+        if slots.has_own_step(batch, self._membership_view.name):
             assert type(participation) is WorkerAttempt
             self._requests.append(channel.Return(participation.handle))
             self._runner.cancel_evaluation(participation)
@@ -232,7 +232,7 @@ class WorkerHost(AttemptHost):
         coordinator, number = attempt.attempt_id
         if attempt.attempt_id in self._consensus.instances:
             self._consensus.finish_instance(attempt.attempt_id, None)
-        elif coordinator == self._roster.name:
+        elif coordinator == self._membership_view.name:
             self._coordinator.abort_attempt(self._coordinator.collecting[number], Interrupted())
         else:
             self._attempts.discard_attempt(attempt)

@@ -17,7 +17,7 @@ from dejima.verification.simulation.state import (
 from dejima.verification.simulation.tags import get_zone_scope
 
 
-class Execution(NamedTuple):
+class ReferenceResult(NamedTuple):
     states: dict[str, State]
     """Of the peers whose state changes."""
     results: list[Rows]
@@ -34,7 +34,7 @@ class ReferenceModel:
         self._peers = layout.peers
         self._find_reached_peers = cache(layout.find_reached_peers)
 
-    def execute_transaction(self, origin: str, actions: Sequence[Action], number: int) -> Execution:
+    def execute_transaction(self, origin: str, actions: Sequence[Action], number: int) -> ReferenceResult:
         """Return the effect of a transaction on `states` without storing it, or raise `RejectionError`."""
         states = {origin: self.states[origin].copy()}
         before, after = self.states[origin], states[origin]
@@ -48,7 +48,7 @@ class ReferenceModel:
                     self._propagate_item(states, origin, key, unamended_items)
                 elif table == "pair":
                     self._propagate_pair(states, origin, key)
-        return Execution(
+        return ReferenceResult(
             {name: state for name, state in states.items() if state != self.states[name]},
             results,
             self._may_block_amender(origin, unamended_items),

@@ -16,7 +16,7 @@ from dejima.verification.simulation.cluster import Cluster
 from dejima.verification.simulation.database import AppliedCommit
 from dejima.verification.simulation.layout import PAIR_SIDES, Layout
 from dejima.verification.simulation.orders import merge_orders
-from dejima.verification.simulation.reference import Execution, ReferenceModel
+from dejima.verification.simulation.reference import ReferenceModel, ReferenceResult
 from dejima.verification.simulation.scheduler import ViolationError
 from dejima.verification.simulation.state import State, get_listed_item, get_zone, parse_state
 from dejima.verification.simulation.tags import find_tags
@@ -162,7 +162,7 @@ class _SafetyChecker:
             if (old and old.writer) != (new and new.writer):
                 raise ViolationError(f"P4: {transaction} changed a shared item at a suspended member")
 
-    def _execute_transaction(self, transaction: Transaction) -> Execution:
+    def _execute_transaction(self, transaction: Transaction) -> ReferenceResult:
         return self._model.execute_transaction(transaction.origin, transaction.actions, transaction.number)
 
     def _replay_transaction(self, transaction: Transaction, commits: Mapping[str, AppliedCommit]) -> None:
@@ -257,7 +257,7 @@ class _SafetyChecker:
             return outcome.status is Status.REJECTED
         if outcome.error and execution.may_be_rejected:
             return outcome.error.code in _MODELLED_CODES
-        expected = Execution({}, _get_result_rows(transaction, outcome))
+        expected = ReferenceResult({}, _get_result_rows(transaction, outcome))
         return outcome.status is Status.COMMITTED and execution == expected
 
     def _check_unexplained_outcomes(self) -> None:

@@ -19,8 +19,8 @@ from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.copy_receiver import CopyReceiver, RowWriter
 from dejima.protocol.membership.groups import Groups, compute_fingerprint
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.tracking import TrackedCopy, Tracker
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import CatchUpRequest, CopyChunk, Stage
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
@@ -79,7 +79,7 @@ class _Pass:
 
 @dataclass(eq=False)
 class CatchUp:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _random: Random
@@ -125,7 +125,7 @@ class CatchUp:
             or any(p.cascade.checksums for p in participations)
         ):
             return
-        name, current = self._roster.name, _Pass({}, {}, self._clock.now)
+        name, current = self._membership_view.name, _Pass({}, {}, self._clock.now)
         for group in self._groups.states:
             definition = self._groups.records[group].definition
             is_joining = self._groups.records[group].stage in (Stage.JOINING, Stage.COPYING)
@@ -142,7 +142,9 @@ class CatchUp:
         self._pass = current
 
     def _rank_source(self, member: str) -> tuple[bool, bool, int, float]:
-        is_absent = member in self._groups.suspended_members or member not in self._roster.listed_peers
+        is_absent = (
+            member in self._groups.suspended_members or member not in self._membership_view.listed_peers
+        )
         is_unreachable = member in self._detector.unreachable
         return is_absent, is_unreachable, self._failure_counts.get(member, 0), self._random.random()
 

@@ -10,13 +10,13 @@ from functools import partial
 from dejima.protocol.attempts.coordinator_state import AbortReason, BatchPolicy, CoordinatorState, Failed
 from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.fencing import Fencing
-from dejima.protocol.consensus.vouching import HEARTBEAT_SECONDS
+from dejima.protocol.consensus.startup_validator import HEARTBEAT_SECONDS
 from dejima.protocol.liveness import FailureDetector
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.epochs import Epochs
 from dejima.protocol.membership.suspension.state import OUTAGE_MEMORY_SECONDS, create_epoch, is_suspension
 from dejima.protocol.membership.suspension.switch import MEMBER_REACHABLE, SuspensionSwitches
 from dejima.protocol.membership.switch import SwitchAttempts
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import SuspensionRequest
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import NeighborsRegistered
@@ -74,7 +74,7 @@ class _Plan:
 
 @dataclass(eq=False)
 class Controller(BatchPolicy):
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
@@ -101,17 +101,21 @@ class Controller(BatchPolicy):
             member: epoch
             for member, epoch in (epochs or self._epochs.state.epochs).items()
             if not is_suspension(epoch)
-            or receiver in (member, self._roster.name)
+            or receiver in (member, self._membership_view.name)
             or member not in registrations
             or receiver in registrations[member].neighbors
         }
 
     def handle_heartbeat(self) -> None:
-        suspension, state = self._roster.alliance.suspension, self._epochs.state
-        if suspension is None or suspension.controller != self._roster.name or not self._fencing.is_current:
+        suspension, state = self._membership_view.alliance.suspension, self._epochs.state
+        if (
+            suspension is None
+            or suspension.controller != self._membership_view.name
+            or not self._fencing.is_current
+        ):
             self._members.clear()
             return
-        names = self._roster.listed_peers & {*suspension.members, *state.list_suspended_members()}
+        names = self._membership_view.listed_peers & {*suspension.members, *state.list_suspended_members()}
         self._members = {name: self._members.get(name) or self._create_member(name) for name in sorted(names)}
         for name, member in self._members.items():
             is_suspended, timeout_seconds = state.is_suspended(name), suspension.timeout_seconds
@@ -137,7 +141,7 @@ class Controller(BatchPolicy):
         return member
 
     def _get_timeout(self) -> float:
-        suspension = self._roster.alliance.suspension
+        suspension = self._membership_view.alliance.suspension
         return suspension.timeout_seconds if suspension else 0.0
 
     def _get_poll_seconds(self, name: str) -> float:
@@ -194,7 +198,7 @@ class Controller(BatchPolicy):
 
     def handle_neighbor_request(self, sender: str, request: NeighborRequest) -> None:
         state = self._epochs.state
-        if self._epochs.controller != self._roster.name or self.is_switching():
+        if self._epochs.controller != self._membership_view.name or self.is_switching():
             return
         for name in filter(state.is_suspended, request.members):
             if (previous := state.registrations.get(name)) and sender not in previous.neighbors:
@@ -251,7 +255,7 @@ class Controller(BatchPolicy):
             names = [name for name in resumable if not self._find_absent_party(name, [name])][:1]
         if names:
             self.plan = _Plan(tuple(names), self._list_parties(names))
-            self.plan.unanswered_parties = set(self.plan.parties) - {self._roster.name}
+            self.plan.unanswered_parties = set(self.plan.parties) - {self._membership_view.name}
             self._detector.end_probe_gaps()
             for party in sorted(self.plan.unanswered_parties):
                 self._detector.probe_node(party)
@@ -259,14 +263,14 @@ class Controller(BatchPolicy):
     def _list_parties(self, names: list[str], switched_names: Iterable[str] = ()) -> tuple[str, ...]:
         state = self._epochs.state
         neighbors = {neighbor for name in names for neighbor in state.registrations[name].neighbors}
-        parties = (self._roster.listed_peers & neighbors) - state.list_suspended_members()
+        parties = (self._membership_view.listed_peers & neighbors) - state.list_suspended_members()
         parties.difference_update(names, switched_names)
         parties.update(
             name
             for name in names
             if state.is_suspended(name) and self._members[name].get_condition() is MemberCondition.CAUGHT_UP
         )
-        return tuple(sorted({*parties, self._roster.name}))
+        return tuple(sorted({*parties, self._membership_view.name}))
 
     def _find_absent_party(self, name: str, switched_names: list[str]) -> str:
         """Return a neighbor of `name` that could not vote now, and note it as the obstacle."""
@@ -314,7 +318,7 @@ class Controller(BatchPolicy):
             not in (MemberCondition.UNAVAILABLE, MemberCondition.IN_MAINTENANCE)
         )
         self._switches.join_switch(
-            attempt.participation, self._create_request(plan, attempt, self._roster.name)
+            attempt.participation, self._create_request(plan, attempt, self._membership_view.name)
         )
         self.advance_plan()
 

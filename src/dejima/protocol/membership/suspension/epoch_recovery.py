@@ -7,9 +7,9 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.controller import Controller
 from dejima.protocol.membership.suspension.epochs import Epochs
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.suspension_messages import EpochReply, EpochRequest
 
@@ -22,7 +22,7 @@ _NOTICE_HEARTBEAT_COUNT = 12
 class EpochRecovery:
     """A peer asks the controller. The controller asks its neighbors and the parties of all switches."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
@@ -45,21 +45,21 @@ class EpochRecovery:
 
     def send_notices(self) -> None:
         """The controller may be the only party of a switch, so its neighbors keep a copy of the epochs."""
-        suspension, epochs = self._roster.alliance.suspension, self._epochs.state.epochs
-        if not (epochs and suspension and suspension.controller == self._roster.name):
+        suspension, epochs = self._membership_view.alliance.suspension, self._epochs.state.epochs
+        if not (epochs and suspension and suspension.controller == self._membership_view.name):
             return
         if (
             self._heartbeat_count < _NOTICE_HEARTBEAT_COUNT
             or self._heartbeat_count % _NOTICE_HEARTBEAT_COUNT == 0
         ):
-            neighbors = self._roster.listed_peers & self._groups.list_neighbors()
+            neighbors = self._membership_view.listed_peers & self._groups.list_neighbors()
             for neighbor in sorted(neighbors.difference(suspension.members)):  # The others are polled.
                 self._outbox.send(neighbor, EpochReply(0, epochs.copy()))
         self._heartbeat_count += 1
 
     def list_awaited_peers(self) -> list[str]:
         """A peer that no switch has needed counts only while it is reachable."""
-        name, alliance = self._roster.name, self._roster.alliance
+        name, alliance = self._membership_view.name, self._membership_view.alliance
         if alliance.suspension is None or self._has_epochs:
             return []
         required_peers = peers = {alliance.suspension.controller}
@@ -71,7 +71,7 @@ class EpochRecovery:
             peers = parties | self._groups.list_neighbors()
         return [
             peer
-            for peer in sorted((self._roster.listed_peers & peers) - self._answered_peers)
+            for peer in sorted((self._membership_view.listed_peers & peers) - self._answered_peers)
             if peer in required_peers or peer not in self._detector.unreachable
         ]
 
@@ -84,7 +84,7 @@ class EpochRecovery:
             for peer in peers:
                 self._detector.probe_node(peer)
                 self._outbox.send(peer, EpochRequest(self._fencing.nonce))
-        return self._has_epochs and not self._epochs.state.is_suspended(self._roster.name)
+        return self._has_epochs and not self._epochs.state.is_suspended(self._membership_view.name)
 
     def handle_request(self, sender: str, request: EpochRequest) -> None:
         """A switch for which `sender` has voted may still commit, so the answer waits for it."""

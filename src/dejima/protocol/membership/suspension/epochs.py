@@ -7,15 +7,15 @@ from dejima.protocol.attempts.participant_state import Failure
 from dejima.protocol.attempts.table import AttemptTable
 from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.membership.groups import MEMBER_STAGES, Groups
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.state import SuspensionState, is_suspension
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import EpochsChanged, SuspensionRecord
 
 
 @dataclass(eq=False)
 class Epochs:
-    _roster: Roster
+    _membership_view: MembershipView
     _outbox: Outbox
     _fencing: Fencing
     _groups: Groups
@@ -29,7 +29,7 @@ class Epochs:
     @property
     def controller(self) -> str:
         """By this peer's alliance.toml, or "" if that has no `[suspension]`."""
-        suspension = self._roster.alliance.suspension
+        suspension = self._membership_view.alliance.suspension
         return suspension.controller if suspension else ""
 
     def log_record(self, record: SuspensionRecord) -> None:
@@ -42,7 +42,7 @@ class Epochs:
         A peer that takes part in writes learns of its neighbors only by a switch, in which it has a vote. It
         learns of its own resumption only so too, unless a resynchronization replaces its catch-up.
         """
-        name, is_resynchronizing = self._roster.name, self._fencing.is_resynchronizing
+        name, is_resynchronizing = self._membership_view.name, self._fencing.is_resynchronizing
         adopted = self.state.select_newer_epochs(epochs)
         if name in adopted and not (is_resynchronizing or is_suspension(adopted[name])):
             del adopted[name]

@@ -16,7 +16,6 @@ from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.proposal import Proposal
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.catch_up import CatchUp, RowBuffer
 from dejima.protocol.membership.suspension.catch_up_source import CatchUpSource
 from dejima.protocol.membership.suspension.controller import Controller
@@ -28,6 +27,7 @@ from dejima.protocol.membership.suspension.state import SuspensionState
 from dejima.protocol.membership.suspension.switch import SuspensionSwitches
 from dejima.protocol.membership.switch import SwitchAttempts
 from dejima.protocol.membership.tracking import Tracker
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import EpochsChanged
 from dejima.protocol.sequencer.apply_queue import ApplyQueue
@@ -40,7 +40,7 @@ from dejima.protocol.trial_runner import TrialRunner
 class Suspensions:
     def __init__(
         self,
-        roster: Roster,
+        membership_view: MembershipView,
         clock: Clock,
         outbox: Outbox,
         random: Random,
@@ -62,7 +62,7 @@ class Suspensions:
         adopt_members: Callable[[str, Group], None],
     ) -> None:
         """`activate` makes the caller run `advance_switches` in each poll, until that returns False."""
-        self._roster = roster
+        self._membership_view = membership_view
         self._outbox = outbox
         self._runner = runner
         self._tracker = tracker
@@ -70,10 +70,10 @@ class Suspensions:
         self._groups = groups
         self._activate = activate
         self.create_checkpoint = state.create_checkpoint
-        self.epochs = epochs = Epochs(roster, outbox, fencing, groups, attempts, state)
-        create_buffer = partial(RowBuffer, roster, jobs, history, locks, apply_queue, tracker)
+        self.epochs = epochs = Epochs(membership_view, outbox, fencing, groups, attempts, state)
+        create_buffer = partial(RowBuffer, membership_view, jobs, history, locks, apply_queue, tracker)
         self._catch_up = catch_up = CatchUp(
-            roster,
+            membership_view,
             clock,
             outbox,
             random,
@@ -91,7 +91,7 @@ class Suspensions:
         )
         self._source.state = state
         self._switches = switches = SuspensionSwitches(
-            roster,
+            membership_view,
             runner,
             detector,
             fencing,
@@ -104,13 +104,15 @@ class Suspensions:
             catch_up,
         )
         self._controller = Controller(
-            roster, clock, outbox, detector, fencing, epochs, switch_attempts, switches
+            membership_view, clock, outbox, detector, fencing, epochs, switch_attempts, switches
         )
-        self.member = SuspendableMember(roster, clock, outbox, fencing, groups, participant, epochs, catch_up)
+        self.member = SuspendableMember(
+            membership_view, clock, outbox, fencing, groups, participant, epochs, catch_up
+        )
         self.recovery = EpochRecovery(
-            roster, clock, outbox, detector, fencing, groups, epochs, self._controller
+            membership_view, clock, outbox, detector, fencing, groups, epochs, self._controller
         )
-        self.omissions = Omissions(roster, outbox, groups, epochs)
+        self.omissions = Omissions(membership_view, outbox, groups, epochs)
         self.handle_chunk = catch_up.handle_chunk
         epochs.listeners.append(self._handle_epochs)
         groups.listeners.append(self._handle_reconfiguration)
@@ -139,7 +141,7 @@ class Suspensions:
 
     def set_maintenance(self, on_finished: Callable[[str], None], *, is_enabled: bool) -> None:
         """Ask for this member's suspension, or end that. `on_finished` gets the cause of a refusal, or ""."""
-        name, records = self._roster.name, self._groups.records
+        name, records = self._membership_view.name, self._groups.records
         is_suspendable = any(
             records[each].definition.select_suspendable_tables(name) for each in self._groups.states
         )
@@ -206,9 +208,9 @@ class Suspensions:
             self._source.end_sessions(group)
 
     def add_status(self, status: PeerStatus) -> PeerStatus:
-        name, state = self._roster.name, self.epochs.state
+        name, state = self._membership_view.name, self.epochs.state
         is_controller, obstacles = name == self.epochs.controller, self._controller.list_obstacles()
-        members = self._roster.listed_peers & state.list_suspended_members()
+        members = self._membership_view.listed_peers & state.list_suspended_members()
         status.suspended_members = sorted(
             members if is_controller else members & self._groups.list_neighbors()
         )

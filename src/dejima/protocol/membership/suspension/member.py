@@ -11,9 +11,9 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.membership.groups import Groups
 from dejima.protocol.membership.proposal import Proposal
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.catch_up import CatchUp
 from dejima.protocol.membership.suspension.epochs import Epochs
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import MaintenanceSet
 from dejima.protocol.suspension_messages import MemberCondition, MemberPoll, MemberReport
@@ -24,7 +24,7 @@ _PERMISSION_SECONDS = 3.0
 
 @dataclass(eq=False)
 class SuspendableMember:
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _fencing: Fencing
@@ -52,19 +52,21 @@ class SuspendableMember:
 
     def set_maintenance(self, *, is_enabled: bool) -> None:
         self._epochs.log_record(MaintenanceSet(is_enabled))
-        self._is_resumption_planned = not is_enabled and self._epochs.state.is_suspended(self._roster.name)
+        self._is_resumption_planned = not is_enabled and self._epochs.state.is_suspended(
+            self._membership_view.name
+        )
         self._catch_up.stop_pass()
         self.send_report()
 
     def _handle_epochs(self, epochs: Mapping[str, int]) -> None:
-        if self._roster.name in epochs:
+        if self._membership_view.name in epochs:
             self._permission_time, self._is_resumption_planned, self._catch_up.rejection = 0.0, False, ""
             self._catch_up.stop_pass()
 
     def handle_poll(self, sender: str, poll: MemberPoll) -> None:
         if sender != self._epochs.controller:
             return
-        name, state = self._roster.name, self._epochs.state
+        name, state = self._membership_view.name, self._epochs.state
         self._epochs.adopt_epochs(poll.epochs)
         self._registered_version = poll.registered_version
         if poll.epochs.get(name) == state.epochs.get(name):
@@ -97,14 +99,14 @@ class SuspendableMember:
         targets = (*joined, *self._groups.expected.values())
         neighbors = self._groups.list_neighbors().union(*(target.definition.members for target in targets))
         if (
-            ordered := tuple(sorted(neighbors - {self._roster.name}))
+            ordered := tuple(sorted(neighbors - {self._membership_view.name}))
         ) != self._neighbors or not self._version:
             self._neighbors, self._version = ordered, self._fencing.create_identifier()
         return self._registered_version == self._version
 
     def find_obstacle(self, proposal: Proposal) -> str:
         """Return why the change of `proposal` must wait for this member's registration, or ""."""
-        name, definition = self._roster.name, proposal.target.definition
+        name, definition = self._membership_view.name, proposal.target.definition
         if name not in definition.members or not (self._epochs.controller or definition.suspendable):
             return ""
         needs_registration = definition.select_suspendable_tables(name) or (

@@ -10,8 +10,8 @@ from dataclasses import dataclass
 from dejima.config.model import Group
 from dejima.protocol.membership.groups import MEMBER_STAGES, Groups
 from dejima.protocol.membership.proposal import Proposal
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.epochs import Epochs
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import MissedKeys
 from dejima.protocol.suspension_messages import NeighborReply, NeighborRequest
@@ -19,7 +19,7 @@ from dejima.protocol.suspension_messages import NeighborReply, NeighborRequest
 
 @dataclass(eq=False)
 class Omissions:
-    _roster: Roster
+    _membership_view: MembershipView
     _outbox: Outbox
     _groups: Groups
     _epochs: Epochs
@@ -30,12 +30,12 @@ class Omissions:
 
     def select_members(self, definition: Group, suspended_members: Iterable[str]) -> tuple[str, ...]:
         """Return those of `suspended_members` that a switch from `definition` can omit."""
-        members = set(suspended_members) - {self._roster.name}
+        members = set(suspended_members) - {self._membership_view.name}
         return tuple(sorted(filter(definition.select_suspendable_tables, members)))
 
     def has_missed_keys(self, proposal: Proposal) -> bool:
         """Return whether this peer stays, and has stored the missed keys of all omitted members."""
-        name, target, state = self._roster.name, proposal.target, self._epochs.state
+        name, target, state = self._membership_view.name, proposal.target, self._epochs.state
         return (
             name in target.definition.members
             and not target.definition.select_suspendable_tables(name)
@@ -73,7 +73,7 @@ class Omissions:
     def request_registration(self, proposal: Proposal) -> None:
         """Ask to become a neighbor of the members that this peer's join omits, or that it deems suspended."""
         members = self._groups.suspended_members.intersection(proposal.target.definition.members)
-        members = members.union(proposal.suspended_members) - {self._roster.name}
+        members = members.union(proposal.suspended_members) - {self._membership_view.name}
         if members and self._epochs.controller and proposal.obstacle:
             self._outbox.send(self._epochs.controller, NeighborRequest(tuple(sorted(members))))
 

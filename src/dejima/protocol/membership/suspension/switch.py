@@ -17,11 +17,11 @@ from dejima.protocol.consensus.fencing import Fencing
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups, create_lock_key
-from dejima.protocol.membership.roster import Roster
 from dejima.protocol.membership.suspension.catch_up import CatchUp
 from dejima.protocol.membership.suspension.epochs import Epochs
 from dejima.protocol.membership.suspension.state import is_suspension
 from dejima.protocol.membership.switch import SwitchAttempts
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.messages import Stage, SuspensionRequest
 from dejima.protocol.records import EpochsChanged, decode_configuration
 from dejima.protocol.sequencer.locks import LockTable
@@ -35,7 +35,7 @@ _PARTIES_KEY = "suspension.parties"
 
 @dataclass(eq=False)
 class SuspensionSwitches:
-    _roster: Roster
+    _membership_view: MembershipView
     _runner: TrialRunner
     _detector: FailureDetector
     _fencing: Fencing
@@ -72,7 +72,7 @@ class SuspensionSwitches:
 
     def join_switch(self, participation: ParticipantState, request: SuspensionRequest) -> None:
         if cause := self._find_objection(request):
-            name = self._roster.name
+            name = self._membership_view.name
             refusal = Refusal(Status.UNAVAILABLE, "switch_refused", f"{name} refuses: {cause}", name)
             return self._attempts.fail_attempt(participation, Failure(refusal))
         self.running = participation
@@ -81,7 +81,7 @@ class SuspensionSwitches:
 
     def _find_objection(self, request: SuspensionRequest) -> str:
         """Return why this peer cannot vote for `request`, or ""."""
-        name, state = self._roster.name, self._epochs.state
+        name, state = self._membership_view.name, self._epochs.state
         if request.header.coordinator != self._epochs.controller:
             return f"its alliance.toml does not name {request.header.coordinator} as the controller"
         if self._participant.refusal is not None:
@@ -97,7 +97,7 @@ class SuspensionSwitches:
                 is_suspended = is_suspension(request.epochs.get(member, 0))
                 if member in request.members:
                     continue
-                if not is_suspended and member in self._roster.listed_peers - {*request.parties}:
+                if not is_suspended and member in self._membership_view.listed_peers - {*request.parties}:
                     return f"the switch omits {member} of group {group}"
                 if is_suspended != state.is_suspended(member) and name not in request.members:
                     return f"it disagrees on the suspension of {member}"
@@ -113,7 +113,7 @@ class SuspensionSwitches:
         ]
 
     def _evaluate(self, participation: ParticipantState, request: SuspensionRequest) -> Evaluation[None]:
-        name, groups = self._roster.name, self._list_affected_groups(request)
+        name, groups = self._membership_view.name, self._list_affected_groups(request)
         if member := (yield from self._find_reachable_member(request)):
             refusal = Refusal(Status.UNAVAILABLE, MEMBER_REACHABLE, f"{member} answers {name}", member)
             return self._attempts.fail_attempt(participation, Failure(refusal))

@@ -12,7 +12,7 @@ from dejima.protocol.consensus.witness_messages import Heartbeat
 from dejima.protocol.identifiers import AttemptId
 from dejima.protocol.liveness import FailureDetector
 from dejima.protocol.membership.groups import Groups
-from dejima.protocol.membership.roster import Roster
+from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
 from dejima.protocol.records import Released
 from dejima.protocol.recovery import RECENT_COMMIT_COUNT, RecoveredState
@@ -30,10 +30,10 @@ _WITNESS_TIMEOUT_TICKS = 100
 
 
 @dataclass(eq=False)
-class Vouching:
+class StartupValidator:
     """Without a majority of recovered witnesses, the mirror process or all group neighbors can vouch."""
 
-    _roster: Roster
+    _membership_view: MembershipView
     _clock: Clock
     _outbox: Outbox
     _detector: FailureDetector
@@ -48,7 +48,9 @@ class Vouching:
         """The peer has every acknowledged write, so it may answer clients unless it is fenced."""
         self._recovered_timestamp = recovered.recent_commits.timestamp
         self._recovered_attempts = {*recovered.prepared}
-        self._recovered_attempts.update((self._roster.name, number) for number in recovered.unreleased)
+        self._recovered_attempts.update(
+            (self._membership_view.name, number) for number in recovered.unreleased
+        )
         self._is_vouched_by_mirror = recovered.is_vouched_by_mirror
         self._was_ever_vouched = bool(recovered.identity.position_key)
         self._suspension = recovered.suspension
@@ -121,7 +123,10 @@ class Vouching:
             self._ask_neighbors()
         if self._awaited_attempts is None:
             # The other peers hold the writes that need a peer with standbys, so it needs no announcement.
-            is_expected = fencing.boot == 1 or self._roster.name in self._roster.alliance.standby_addresses
+            is_expected = (
+                fencing.boot == 1
+                or self._membership_view.name in self._membership_view.alliance.standby_addresses
+            )
             self.is_started = fencing.is_current and (is_expected or clock.tick >= _ANNOUNCE_TICKS)
         else:
             self.is_started = self._awaited_attempts.isdisjoint(fencing.unresolved)
@@ -137,7 +142,10 @@ class Vouching:
             heartbeat = Heartbeat(self._fencing.encrypt_position(self._apply_queue.position))
             self._fencing.send_heartbeat(heartbeat)
             for neighbor in chain(*self._divide_neighbors()):
-                if neighbor in self._roster.listed_peers and neighbor not in self._detector.unreachable:
+                if (
+                    neighbor in self._membership_view.listed_peers
+                    and neighbor not in self._detector.unreachable
+                ):
                     return self._outbox.send(neighbor, heartbeat)
 
     def _divide_neighbors(self) -> tuple[list[str], list[str]]:
@@ -146,7 +154,9 @@ class Vouching:
             narrow, wide = set[str](), set[str]()
             for name, state in self._groups.states.items():
                 (wide if self._groups.records[name].definition.is_wide else narrow).update(state.neighbors)
-            ring = sorted(wide - narrow, key=lambda neighbor: (neighbor < self._roster.name, neighbor))
+            ring = sorted(
+                wide - narrow, key=lambda neighbor: (neighbor < self._membership_view.name, neighbor)
+            )
             self._divided_version, self._divided_neighbors = self._groups.version, (sorted(narrow), ring)
         return self._divided_neighbors
 
@@ -155,7 +165,7 @@ class Vouching:
 
         When many start together, connections between all of them would delay the witnesses further.
         """
-        listed_peers, tick = self._roster.listed_peers, self._clock.tick
+        listed_peers, tick = self._membership_view.listed_peers, self._clock.tick
         narrow, ring = ([each for each in part if each in listed_peers] for part in self._divide_neighbors())
         if self._was_ever_vouched and tick >= _WITNESS_TIMEOUT_TICKS + len(ring) > _WITNESS_TIMEOUT_TICKS:
             offset = tick // _RETRY_TICKS * _WIDE_REQUEST_COUNT % len(ring)
@@ -170,7 +180,7 @@ class Vouching:
 
     def _list_neighbors(self) -> set[str]:
         members = {member for state in self._groups.states.values() for member in state.neighbors}
-        return self._roster.listed_peers & members
+        return self._membership_view.listed_peers & members
 
     def _ask_neighbors(self) -> None:
         """Vouch if the replies so far allow it, and otherwise ask again."""
@@ -181,7 +191,9 @@ class Vouching:
             for commits in histories
         ]
         awaited = set().union(*missing)
-        undecided = {(self._roster.name, number) for reply in replies for number in reply.prepared_numbers}
+        undecided = {
+            (self._membership_view.name, number) for reply in replies for number in reply.prepared_numbers
+        }
         is_vouched_by_neighbors = (
             bool(neighbors)
             and neighbors <= self._replies.keys()

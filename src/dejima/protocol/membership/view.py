@@ -3,7 +3,7 @@
 from dejima.config.model import Alliance
 
 
-class Roster:
+class MembershipView:
     """At a peer, only `Installer` changes its nodes and groups."""
 
     def __init__(self, name: str, alliance: Alliance) -> None:
