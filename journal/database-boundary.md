@@ -22,8 +22,7 @@ Mirrors, backups and standbys copy SQLite's file, and the relay and its workers 
 That is 61 files, against 66 before, and 29 of them are the two SQL front ends. `tests/test_imports.py` lists them, and fails
 on an entry that is no longer needed. `config/` still validates the URLs and gives workers only to PostgreSQL, and `tools/` runs its managed server.
 
-The test also forbids import cycles, including those through functions and annotations. `server/workers` and the simulator's
-standbys keep cycles of annotations, because their objects call much of their owners.
+The test also forbids import cycles, including those through functions and annotations.
 
 ## What is shared
 

@@ -32,5 +32,5 @@ A model that had not seen the source guessed where five changes belong, from the
 So it found a right package five times, and all the files once. `checks.py` is now `check_constraints.py`, and the architecture page
 lists the five changes. The review was not repeated after that.
 
-The test of cycles exempted all annotation imports of two packages, and now exempts eight named ones. Each is an object that calls its owner.
-A protocol class for each would repeat most of the owner's attributes.
+The test of cycles first exempted all annotation imports of two packages, then eight named ones, and now none. Each was an object that calls its owner.
+I expected that a protocol class for each would repeat most of the owner's attributes. Five needed only one end of a worker's channel, which is now a class of its own, and three got a short protocol.

@@ -70,17 +70,6 @@ SINGLE_DATABASE_MODULES = {
 NEUTRAL_PACKAGES = ("engine", "model", "protocol", "rules", "sql")
 DATABASE_NAME_PATTERN = re.compile(r"(sqlite|postgres(ql)?|mysql|mariadb)(:/*)?")
 DATABASE_FLAG_PATTERN = re.compile(r"(?i)sqlite|postgres|mysql|mariadb")
-OWNER_IMPORTS = {
-    ("server.workers.attempt_router", "server.workers.peer_side"),
-    ("server.workers.port_requests", "server.workers.peer_side"),
-    ("server.workers.ports", "server.workers.worker_side"),
-    ("server.workers.session_service", "server.workers.ports"),
-    ("server.workers.session_service", "server.workers.worker_side"),
-    ("server.workers.transport", "server.workers.worker_side"),
-    ("verification.simulation.standbys.connections", "verification.simulation.standbys.replica"),
-    ("verification.simulation.standbys.replica", "verification.simulation.standbys.replica_set"),
-}
-"""(module, owner) pairs. An object refers to its owner, whose module it imports under `TYPE_CHECKING`."""
 
 
 class Import(NamedTuple):
@@ -88,21 +77,18 @@ class Import(NamedTuple):
     """The importing module, without "dejima."."""
     name: str
     """The full name of what it imports."""
-    is_annotation: bool
 
 
 def parse_module(name, text):
     """Return the tree of the module `name`, and its imports."""
     tree, imports = ast.parse(text), []
-    blocks = (node for node in ast.walk(tree) if isinstance(node, ast.If))
-    annotations = {node for each in blocks if ast.unparse(each.test) == "TYPE_CHECKING" for node in each.body}
     for node in ast.walk(tree):
         if isinstance(node, ast.Import | ast.ImportFrom):
             prefix = ""
             if isinstance(node, ast.ImportFrom):
                 package = f"dejima.{name}".rpartition(".")[0]
                 prefix = resolve_name("." * node.level + (node.module or ""), package) + "."
-            imports += [Import(name, prefix + alias.name, node in annotations) for alias in node.names]
+            imports += [Import(name, prefix + alias.name) for alias in node.names]
     return tree, imports
 
 
@@ -138,7 +124,7 @@ def get_package(name):
 def list_layer_violations(modules):
     return [
         f"{module} imports {name}"
-        for module, name, _ in list_own_imports(modules)
+        for module, name in list_own_imports(modules)
         if get_package(name) != get_package(module)
         if LAYER_INDEXES[get_package(name)] <= LAYER_INDEXES[get_package(module)]
     ]
@@ -149,7 +135,7 @@ def list_back_end_imports(modules):
     back_ends = {name.split(".")[1] for name in modules if re.fullmatch(r"backends\.\w+\.system", name)}
     return [
         f"{module} imports {name}"
-        for module, name, _ in list_own_imports(modules)
+        for module, name in list_own_imports(modules)
         for back_end in back_ends
         if is_within(name, [f"backends.{back_end}"])
         if not is_within(
@@ -182,10 +168,9 @@ def list_database_tests(modules):
 def list_cycles(modules):
     """Return one cycle, if there is any. Imports within functions and for annotations count too."""
     graph = {}
-    for module, name, is_annotation in list_own_imports(modules):
+    for module, name in list_own_imports(modules):
         target = name if name in modules else name.rpartition(".")[0]
-        is_exempt = is_annotation and (module, target) in OWNER_IMPORTS
-        if target != module and not is_exempt:
+        if target != module:
             graph.setdefault(module, set()).add(target)
     try:
         TopologicalSorter(graph).prepare()
@@ -240,12 +225,12 @@ def test_every_exception_is_in_use(modules):
 
 
 def list_protocol_imports(modules):
-    return [name.split(".") for module, name, _ in list_imports(modules) if is_within(module, ["protocol"])]
+    return [name.split(".") for module, name in list_imports(modules) if is_within(module, ["protocol"])]
 
 
 def test_only_sql_package_imports_sqlglot(modules):
     imports = list_imports(modules)
-    assert {get_package(module) for module, name, _ in imports if is_within(name, ["sqlglot"])} == {"sql"}
+    assert {get_package(module) for module, name in imports if is_within(name, ["sqlglot"])} == {"sql"}
 
 
 def test_protocol_imports_no_io_or_clock(modules):

@@ -2,7 +2,7 @@
 
 import socket
 from contextlib import suppress
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from msgspec import Raw, msgpack
 
@@ -16,10 +16,8 @@ from dejima.server.process import NodeProcess
 from dejima.server.restarts import LoadedFiles
 from dejima.server.workers import messages
 from dejima.server.workers.adapter_link import LinkToWorker
+from dejima.server.workers.endpoints import PeerEndpoint
 from dejima.server.workers.shared_memory import SharedCounters
-
-if TYPE_CHECKING:
-    from dejima.server.workers.peer_side import ChannelToWorker
 
 _decode_requests = msgpack.Decoder(RequestBatch).decode
 _decode_messages = msgpack.Decoder(list[Message]).decode
@@ -35,7 +33,7 @@ class AttemptRouter:
         self._driver = driver
         self._transport = transport = driver.transport
         self._counters = counters
-        self._descriptor_sockets: dict[ChannelToWorker, socket.socket] = {}
+        self._descriptor_sockets: dict[PeerEndpoint, socket.socket] = {}
         self._links: dict[int, LinkToWorker] = {}
         """By the sequencer's index, the workers that it has attached."""
         self._available_links: dict[int, LinkToWorker] = {}
@@ -46,13 +44,13 @@ class AttemptRouter:
         process.reloader.hooks.append(lambda _: self._publish_network_state())
         process.identity.levels.listeners.add(self._publish_network_state)
 
-    def add_channel(self, channel: "ChannelToWorker", descriptor_socket: socket.socket) -> None:
+    def add_channel(self, channel: PeerEndpoint, descriptor_socket: socket.socket) -> None:
         descriptor_socket.setblocking(False)
         self._descriptor_sockets[channel] = descriptor_socket
         self._counters.slot_masks[channel.index] = 0
         channel.send_urgent_message(self._create_network_state())
 
-    def remove_channel(self, channel: "ChannelToWorker") -> None:
+    def remove_channel(self, channel: PeerEndpoint) -> None:
         self._descriptor_sockets.pop(channel, None)
 
     def add_link(self, index: int, link: LinkToWorker) -> None:

@@ -7,12 +7,10 @@ import select
 import socket
 from typing import TYPE_CHECKING
 
-from msgspec import msgpack
-
 from dejima.server.workers import messages
 from dejima.server.workers.adapter_link import LinkToWorker
-from dejima.server.workers.channel import Channel
-from dejima.server.workers.messages import MessageToPeer, MessageToWorker
+from dejima.server.workers.endpoints import PeerEndpoint
+from dejima.server.workers.messages import MessageToPeer
 from dejima.server.workers.shared_memory import SharedCounters
 
 if TYPE_CHECKING:
@@ -26,17 +24,14 @@ WATCHDOG_INTERVAL_SECONDS = 0.5
 MAX_SILENT_TRIAL_CHECK_COUNT = 5
 MAX_SILENT_PORT_CHECK_COUNT = 9
 
-_decoder = msgpack.Decoder(list[MessageToPeer])
-
 logger = logging.getLogger(__name__)
 
 
-class ChannelToWorker(Channel):
+class ChannelToWorker(PeerEndpoint):
     """Closes itself if the worker stalls."""
 
     def __init__(self, index: int, pid: int, channel_socket: socket.socket, counters: SharedCounters) -> None:
-        super().__init__(_decoder.decode)
-        self.index = index
+        super().__init__(index, counters)
         self._pid = pid
         self.is_started = self.has_stalled = False
         self.utilization = 0.0
@@ -52,19 +47,11 @@ class ChannelToWorker(Channel):
         self._adapter_version = 0
         self._is_working = False
         """Whether `job_runner` and `attempts` have `link`."""
-        self._counters = counters
-        counters.urgent_message_counts[index] = 0
         counters.sql_connection_counts[index] = counters.http_connection_counts[index] = 0
         self._silent_check_count = 0
         self._hangup = select.poll()
         self._hangup.register(channel_socket, select.POLLRDHUP)
         self._loop.call_later(WATCHDOG_INTERVAL_SECONDS, self._check_heartbeat)
-
-    def send_urgent_message(self, message: MessageToWorker) -> None:
-        """From now until it has handled `message`, the worker starts no statement and answers no query."""
-        self._counters.urgent_message_counts[self.index] += not self.closed.is_set()
-        self.send_message(message)
-        self.send_message(messages.UrgentMessageEnd())
 
     def change_adapter(self, adapter: "PostgresqlDatabase | None") -> None:
         self._end_link()

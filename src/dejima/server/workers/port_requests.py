@@ -6,7 +6,7 @@ from collections.abc import Callable
 from functools import partial
 from itertools import count
 from time import monotonic
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from dejima.frontends.http.exchange import Responder, ResponseStream
 from dejima.frontends.queries import QueryCounts
@@ -14,6 +14,7 @@ from dejima.frontends.server import ClientApis
 from dejima.model.transactions import Outcome
 from dejima.server.service import RunningPeer
 from dejima.server.workers import messages
+from dejima.server.workers.endpoints import PeerEndpoint
 from dejima.server.workers.messages import (
     Close,
     LockReply,
@@ -25,14 +26,11 @@ from dejima.server.workers.messages import (
     WriteOutcome,
 )
 
-if TYPE_CHECKING:
-    from dejima.server.workers.peer_side import ChannelToWorker
-
 STREAM_WINDOW_BYTES = 64 << 10
 
 
 class PortRequests:
-    def __init__(self, channel: "ChannelToWorker", service: RunningPeer, apis: ClientApis) -> None:
+    def __init__(self, channel: PeerEndpoint, service: RunningPeer, apis: ClientApis) -> None:
         self.send_message = channel.send_message
         self.send_urgent_message = channel.send_urgent_message
         self.streaming: dict[int, Responder] = {}

@@ -20,12 +20,12 @@ from dejima.model.transactions import Refusal, RefusalError, StatementResult, St
 from dejima.protocol.interface import ReplyCallback
 from dejima.server.partial_copies import find_partial_read_refusal
 from dejima.server.workers import messages
+from dejima.server.workers.endpoints import WorkerEndpoint
 from dejima.server.workers.messages import Write
 
 if TYPE_CHECKING:
     from dejima.server.workers.attached_adapter import AttachedAdapter
     from dejima.server.workers.session_service import WorkerSessionService
-    from dejima.server.workers.worker_side import Worker
 
 
 class WorkerPorts:
@@ -35,7 +35,7 @@ class WorkerPorts:
 
     def __init__(
         self,
-        worker: "Worker",
+        worker: WorkerEndpoint,
         sockets: list[socket.socket],
         http_socket_count: int,
         adapter: "AttachedAdapter | None",

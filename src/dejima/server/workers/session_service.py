@@ -4,26 +4,36 @@ import asyncio
 import pickle
 import re
 from itertools import count
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from dejima.backends.postgresql.sessions.database import SessionDatabase
 from dejima.model.changes import LockSet
-from dejima.model.transactions import Outcome, Refusal
+from dejima.model.transactions import Outcome, Refusal, TransactionRequest
 from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.runtime.lanes import run_in_lane
 from dejima.runtime.service import IMMEDIATE_GRANT
 from dejima.server.workers import messages
 from dejima.server.workers.attached_adapter import AttachedAdapter
+from dejima.server.workers.endpoints import WorkerEndpoint
 
-if TYPE_CHECKING:
-    from dejima.server.workers.ports import WorkerPorts
-    from dejima.server.workers.worker_side import Worker
+
+class _Ports(Protocol):
+    """What the sessions share with the worker's HTTP port."""
+
+    name: str
+    peer_state: messages.PeerState
+
+    def submit(self, request: TransactionRequest, reply: ReplyCallback) -> None: ...
+
+    def find_partial_read_refusal(self, sql: str) -> Refusal | None: ...
+
+    def get_partial_copy_pattern(self) -> re.Pattern[str] | None: ...
 
 
 class WorkerSessionService:
     """Implements `SessionService`."""
 
-    def __init__(self, worker: "Worker", ports: "WorkerPorts", adapter: AttachedAdapter) -> None:
+    def __init__(self, worker: WorkerEndpoint, ports: _Ports, adapter: AttachedAdapter) -> None:
         self.name = ports.name
         self.submit = ports.submit
         self.is_current = worker.is_current

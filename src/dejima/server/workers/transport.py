@@ -4,7 +4,7 @@ import asyncio
 import logging
 import socket
 from contextlib import suppress
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from msgspec import Raw, msgpack
 
@@ -18,9 +18,7 @@ from dejima.runtime.driver import EventDriver
 from dejima.runtime.levels import FollowingLevelState
 from dejima.runtime.tls import TlsIdentity
 from dejima.server.workers import messages
-
-if TYPE_CHECKING:
-    from dejima.server.workers.worker_side import Worker
+from dejima.server.workers.endpoints import WorkerEndpoint
 
 logger = logging.getLogger(__name__)
 
@@ -30,7 +28,7 @@ def _list_credential_files(launch: PeerLaunch) -> tuple[str, ...]:
 
 
 class WorkerTransport:
-    def __init__(self, worker: "Worker", descriptor_socket: socket.socket) -> None:
+    def __init__(self, worker: WorkerEndpoint, descriptor_socket: socket.socket) -> None:
         """The peer passes accepted connections through `descriptor_socket`."""
         self.receiver: EventDriver | None = None
         self._worker = worker

@@ -1,20 +1,14 @@
 """A worker process: its channel to the peer, and the parts that it starts."""
 
 import asyncio
-import logging
 import socket
 from collections.abc import Callable
-from itertools import count
 from typing import TYPE_CHECKING, Any
 
-from msgspec import msgpack
-
-from dejima.config.launch import PeerLaunch
-from dejima.errors import ConfigurationError
 from dejima.runtime.memory import compact_heap_when_idle
 from dejima.server.logs import configure_logging
 from dejima.server.workers import messages
-from dejima.server.workers.channel import Channel
+from dejima.server.workers.endpoints import WorkerEndpoint
 from dejima.server.workers.messages import MessageToWorker, Notices, StartJob, WriteOutcome
 from dejima.server.workers.scaling import UtilizationMeter
 from dejima.server.workers.shared_memory import SharedCounters
@@ -28,8 +22,6 @@ if TYPE_CHECKING:
 
 HEARTBEAT_INTERVAL_SECONDS = 1.0
 
-logger = logging.getLogger(__name__)
-
 
 async def run_worker(index: int, counters_descriptor: int, *socket_descriptors: int) -> None:
     """Run until a drain has ended, the channel closes or a part fails."""
@@ -42,8 +34,7 @@ async def run_worker(index: int, counters_descriptor: int, *socket_descriptors: 
     await next(iter(asyncio.as_completed(tasks)))
 
 
-class Worker(Channel):
-    launch: PeerLaunch
+class Worker(WorkerEndpoint):
     _attempts: "AttemptHost"
 
     def __init__(
@@ -53,19 +44,13 @@ class Worker(Channel):
         descriptor_socket: socket.socket,
         port_sockets: list[socket.socket],
     ) -> None:
-        super().__init__(msgpack.Decoder(list[MessageToWorker]).decode)
-        self.index = index
-        self.counters = counters
-        self.replies: dict[int, Callable[[Any], None]] = {}
+        super().__init__(index, counters, serves_ports=bool(port_sockets))
         self._port_sockets = port_sockets
         self._descriptor_socket = descriptor_socket
         self._network: WorkerTransport | None = None
         self._ports: WorkerPorts | None = None
         self._adapter: AttachedAdapter | None = None
-        self._sent_urgent_count = counters.urgent_message_counts[index:]
-        self._urgent_count = 0
-        self._request_ids = count()
-        self._configured, self._has_urgent_message = asyncio.Event(), asyncio.Event()
+        self._configured = asyncio.Event()
 
     async def run_parts(self) -> None:
         await self._configured.wait()
@@ -73,38 +58,6 @@ class Worker(Channel):
         if self._adapter is not None:
             tasks.append(asyncio.create_task(self._adapter.maintain_link()))
         await next(iter(asyncio.as_completed(tasks)))
-
-    def is_current(self) -> bool:
-        """Return whether this process has handled every urgent message of the peer."""
-        return self._sent_urgent_count[0] == self._urgent_count
-
-    async def wait_until_current(self) -> None:
-        """Wait for the urgent messages that the peer has sent so far."""
-        expected_count = self._sent_urgent_count[0]
-        while self._urgent_count < expected_count:
-            self._has_urgent_message.clear()
-            await self._has_urgent_message.wait()
-
-    def register_reply(self, reply: Callable[[Any], None]) -> int:
-        """Return the `request_id` whose `WriteOutcome` or `Answer` goes to `reply`."""
-        self.replies[request_id := next(self._request_ids)] = reply
-        return request_id
-
-    def ask_peer(self, question: messages.Question) -> asyncio.Future[Any]:
-        """Assign the `request_id` of `question`, and return the value of its `Answer`."""
-        answer = self._loop.create_future()
-        question.request_id = self.register_reply(answer.set_result)
-        self.send_message(question)
-        return asyncio.shield(answer)
-
-    def report_failure(self, error: BaseException) -> None:
-        """End this process. The peer starts another."""
-        event = "http_worker_failed" if self._port_sockets else "trial_worker_failed"
-        if isinstance(error, ConfigurationError):
-            logger.error(event, extra={"cause": str(error)})
-        else:
-            logger.error(event, exc_info=error)
-        self._transport.abort()
 
     def handle_messages(self, batch: list[MessageToWorker]) -> None:
         for message in batch:
@@ -131,8 +84,7 @@ class Worker(Channel):
     def _handle_message(self, message: MessageToWorker) -> None:
         match message:
             case messages.UrgentMessageEnd():
-                self._urgent_count += 1
-                self._has_urgent_message.set()
+                self._count_urgent_message()
                 if self._network is not None:
                     self._network.deliver_held_frames()
             case messages.NetworkState():

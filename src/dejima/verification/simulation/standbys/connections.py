@@ -3,7 +3,8 @@
 import asyncio
 from collections.abc import Callable
 from contextlib import suppress
-from typing import TYPE_CHECKING, Any, cast
+from random import Random
+from typing import Any, Protocol, cast
 
 from msgspec import Struct, msgpack
 
@@ -11,19 +12,35 @@ from dejima.protocol.interface import ProtocolViolationError
 from dejima.replication.keep_alive import KEEP_ALIVE_SECONDS, KeepAliveSender
 from dejima.replication.messages import StandbyClient
 from dejima.replication.primary import Primary
+from dejima.replication.standby import StandbyServer
 from dejima.runtime.mirror_protocol import Ping, WriteFrames
 from dejima.storage.interface import LogFrame, MirrorUnavailableError
-from dejima.verification.simulation.standbys.event_loop import wait_in_thread
-
-if TYPE_CHECKING:
-    from dejima.verification.simulation.standbys.replica import ReplicaProcess
+from dejima.verification.simulation.database import ObservedDatabase
+from dejima.verification.simulation.standbys.event_loop import ProcessLoop, wait_in_thread
+from dejima.verification.simulation.standbys.log import FrameLog
 
 _SOCKET_TIMEOUT_SECONDS = 2.0
 _SNAPSHOT_PROBABILITY = 0.2
 
 
+class _Replica(Protocol):
+    """The process at one end of a connection."""
+
+    crash_count: int
+    closes_sockets: bool
+    database: ObservedDatabase
+    frames: FrameLog
+    loop: ProcessLoop
+    server: StandbyServer | None
+
+    @property
+    def is_running(self) -> bool: ...
+
+    def install_snapshot(self, image: bytes) -> None: ...
+
+
 class _ServerConnection:
-    def __init__(self, target: "ReplicaProcess") -> None:
+    def __init__(self, target: _Replica) -> None:
         self.target = target
         self.crash_count = target.crash_count
         self._server = cast(Any, target.server)
@@ -52,10 +69,15 @@ class _ServerConnection:
 
 
 class SimulatedClient(StandbyClient):
-    def __init__(self, source: "ReplicaProcess", index: int) -> None:
+    def __init__(
+        self, source: _Replica, target: _Replica, send_segment: Callable[..., None], random: Random
+    ) -> None:
+        """`send_segment` takes the sender, the receiver, the receiver's `crash_count` and a callback."""
         self._source = source
         self._loop = source.loop
-        self._target = source.replica_set.replicas[index]
+        self._target = target
+        self._send_segment = send_segment
+        self._random = random
         self._connection: _ServerConnection | None = None
 
     @property
@@ -82,7 +104,7 @@ class SimulatedClient(StandbyClient):
         return list(segments[first_sequence])
 
     def refresh_database(self, path: object) -> None:
-        if self._source.replica_set.random.random() < _SNAPSHOT_PROBABILITY:
+        if self._random.random() < _SNAPSHOT_PROBABILITY:
             image = self._source.database.storage.save_image()
             wait_in_thread(self._start_exchange(Ping(), lambda: self._target.install_snapshot(image)))
 
@@ -90,7 +112,7 @@ class SimulatedClient(StandbyClient):
         return wait_in_thread(self._start_exchange(request))
 
     def _send_to_server(self, connection: _ServerConnection, deliver: Callable[[], None]) -> None:
-        self._source.replica_set.send_segment(self._source, self._target, connection.crash_count, deliver)
+        self._send_segment(self._source, self._target, connection.crash_count, deliver)
 
     def _start_exchange(
         self, request: Struct, on_served: Callable[[], None] = lambda: None
@@ -110,7 +132,7 @@ class SimulatedClient(StandbyClient):
             assert connection is not None
             if reply := connection.handle_request(payload):
                 on_served()
-            source.replica_set.send_segment(self._target, source, crash_count, lambda: finish_exchange(reply))
+            self._send_segment(self._target, source, crash_count, lambda: finish_exchange(reply))
 
         is_alive = (
             connection and self._target.is_running and connection.crash_count == self._target.crash_count

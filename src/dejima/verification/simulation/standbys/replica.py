@@ -5,12 +5,13 @@ from collections.abc import Callable, Coroutine
 from functools import partial
 from random import Random
 from types import SimpleNamespace
-from typing import TYPE_CHECKING, Any, cast
+from typing import Any, Protocol, cast
 
 from msgspec import Raw, msgpack
 
 from dejima.errors import ReplacedError
 from dejima.model.transactions import Outcome, Status
+from dejima.protocol.consensus.witness_messages import ReplicaConfiguration
 from dejima.protocol.interface import ReplyCallback
 from dejima.protocol.peer import Peer
 from dejima.protocol.records import Record
@@ -31,20 +32,46 @@ from dejima.verification.simulation.standbys.event_loop import ProcessLoop
 from dejima.verification.simulation.standbys.log import FrameLog
 from dejima.verification.simulation.standbys.store import SimulatedStore
 
-if TYPE_CHECKING:
-    from dejima.verification.simulation.standbys.replica_set import ReplicaSet
-
 _MAX_APPLY_DELAY = 0.1
 _MAX_BUFFERED_CHECKPOINT_COUNT = 2
 """A real log can buffer one checkpoint for a full segment, and another for a sweep."""
 _READ_PROBABILITY = 0.05
 
 
+class _ReplicaSet(Protocol):
+    """The replicas of a peer and their network, as one of them uses it."""
+
+    name: str
+    min_log_copies: int
+    random: Random
+    replicas: list["ReplicaProcess"]
+    served_position: int
+    state_query: str
+
+    def announce_primary(self, replica: "ReplicaProcess") -> None: ...
+
+    def handle_promotion(self, replica: "ReplicaProcess", configuration: ReplicaConfiguration) -> None: ...
+
+    def send_message(self, replica: "ReplicaProcess", receiver: str, message: Any) -> None: ...
+
+    def send_register_messages(
+        self, replica: "ReplicaProcess", witness: str, messages: list[Any]
+    ) -> None: ...
+
+    def send_segment(
+        self,
+        sender: "ReplicaProcess",
+        receiver: "ReplicaProcess",
+        crash_count: int,
+        deliver: Callable[[], None],
+    ) -> None: ...
+
+
 class ReplicaProcess(PeerProcess):
     """`node` is None until a promotion has finished, and `log` holds only the unwritten records."""
 
     def __init__(
-        self, replica_set: "ReplicaSet", index: int, environment: Environment, storage: ReusableDatabase
+        self, replica_set: _ReplicaSet, index: int, environment: Environment, storage: ReusableDatabase
     ) -> None:
         super().__init__(replica_set.name, environment, storage, replica_set.state_query)
         self.replica_set = replica_set
@@ -94,7 +121,7 @@ class ReplicaProcess(PeerProcess):
         unused: Any = None
         self._store, self.server = store, StandbyServer(store, unused, failure, store, unused)
         self.server.primary_epoch = self.primary_epoch
-        create_client, replica_count = partial(SimulatedClient, self), len(self.replica_set.replicas)
+        create_client, replica_count = self._create_client, len(self.replica_set.replicas)
         timeout_seconds = self._alliance.settings.unreachable_timeout_ms / 1000
         election = Election(
             self.index, replica_count, self.server, self.register, create_client, timeout_seconds
@@ -118,6 +145,12 @@ class ReplicaProcess(PeerProcess):
         self._schedule_event(0.0, self._recover_database, primary)
         await primary.switchover_event.wait()
         primary.step_down("a switchover was requested")
+
+    def _create_client(self, index: int) -> SimulatedClient:
+        replica_set = self.replica_set
+        return SimulatedClient(
+            self, replica_set.replicas[index], replica_set.send_segment, replica_set.random
+        )
 
     def _delay_apply(self, apply_frames: Callable[[], None]) -> None:
         self._schedule_event(self._random.random() ** 2 * _MAX_APPLY_DELAY, apply_frames)
