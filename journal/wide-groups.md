@@ -49,3 +49,7 @@ ping that something waits for is repeated after 0.1 s again since then.
 With 130 peers, a harmless outside commit started five scanners, and a changed row was found within 3.3 s.
 
 **Still quadratic:** the offers of a change without a subject. After that row had stopped the group, each of the 130 members had a connection to every other. It needs the hub that a join by standing consent has.
+
+**A safeguard that was narrowed, and restored.** At first a mirror process vouched 0.3 s after the first four requests. With those four members and a witness majority down, a peer that was rolled back
+together with its mirror then served its old state, although other members could have contradicted it. Now the mirror counts only after every member was asked, at the same pace. That adds 45 ms per member to a start
+without witnesses, by the constants, and nothing to any other start. A comparison with four members stays: a copy that differs from the rest of the group differs from theirs.

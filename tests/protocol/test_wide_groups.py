@@ -18,6 +18,7 @@ from dejima.verification.simulation.safety import check_safety
 from dejima.verification.simulation.schema import STATE_QUERY, build_alliance, open_databases
 from dejima.verification.simulation.state import get_item_id
 from tests.protocol.scenarios import LayoutScenario, Scenario
+from tests.protocol.test_startup_validator import assert_never_ready, crash_nodes
 
 MEMBERS = tuple(f"m{index:03}" for index in range(MIN_WIDE_GROUP_SIZE))
 ORIGIN, PARTNER, OTHER = MEMBERS[5:8]
@@ -95,24 +96,44 @@ def test_members_vouch_for_a_restart_without_witnesses_a_few_at_a_time(scenario)
     scenario.wait_until(lambda: scenario.nodes[ORIGIN].has_state("ready"))
 
 
-@pytest.mark.parametrize("stopped_members", ["", "klmn"], ids=["second_group", "successors_are_down"])
-def test_wide_group_contradicts_a_mirror_that_was_rolled_back_with_its_peer(stopped_members, monkeypatch):
+@pytest.fixture
+def mirrored_scenario(monkeypatch):
+    """Peer a is in two wide groups, and its mirror process vouches for it from its next start on."""
     monkeypatch.setattr("dejima.config.model.MIN_WIDE_GROUP_SIZE", 10)
     scenario = LayoutScenario("abcdefghij:0 aklmnopqrs:1")
-    peer = scenario.nodes["a"]
-    backup = peer.create_backup()
-    scenario.hold_messages(Heartbeat, sender="a")
-    write = scenario.submit_transaction("s", UpdateItem(get_item_id(1, 0)))
-    assert scenario.wait_for_status(write) is Status.COMMITTED
-    for name in (*WITNESSES, *stopped_members):
-        scenario.nodes[name].crash()
-    peer.restore_database_and_log(backup)
     monkeypatch.setattr(
         "dejima.verification.simulation.process.recover_state",
         lambda records: dataclasses.replace(recover_state(records), is_vouched_by_mirror=True),
     )
+    return scenario
+
+
+@pytest.mark.parametrize(
+    "stopped_members",
+    ["", "klmn", "klmnopqs"],
+    ids=["second_group", "successors_are_down", "one_member_is_up"],
+)
+def test_wide_group_contradicts_a_mirror_that_was_rolled_back_with_its_peer(
+    mirrored_scenario, stopped_members
+):
+    scenario, peer = mirrored_scenario, mirrored_scenario.nodes["a"]
+    backup = peer.create_backup()
+    scenario.hold_messages(Heartbeat, sender="a")
+    write = scenario.submit_transaction("s", UpdateItem(get_item_id(1, 0)))
+    assert scenario.wait_for_status(write) is Status.COMMITTED
+    crash_nodes(scenario, *WITNESSES, *stopped_members)
+    peer.restore_database_and_log(backup)
 
     peer.start()
-    scenario.run_for(3.0)
 
-    assert not peer.has_state("ready")
+    assert_never_ready(scenario, "a")
+
+
+def test_mirror_vouches_once_all_members_of_wide_groups_were_asked(mirrored_scenario):
+    scenario, neighbors = mirrored_scenario, set("bcdefghijklmnopqrs")
+    crash_nodes(scenario, *WITNESSES, *sorted(neighbors - {"s"}))
+
+    scenario.restart_node("a")
+    scenario.wait_until(lambda: scenario.nodes["a"].has_state("ready"))
+
+    assert any(isinstance(each.message, VouchRequest) and each.receiver == "s" for each in scenario.packets)

@@ -55,6 +55,7 @@ class StartupValidator:
         self._was_ever_vouched = bool(recovered.identity.position_key)
         self._suspension = recovered.suspension
         self._replies: dict[str, VouchReply] = {}
+        self._first_request_ticks: dict[str, int] = {}
         self._awaited_attempts: set[AttemptId] | None = None
         """Once the mirror or the neighbors have vouched, the attempts that may have been acknowledged."""
         self._neighbor_positions = recovered.retained_positions
@@ -167,9 +168,11 @@ class StartupValidator:
         """
         listed_peers, tick = self._membership_view.listed_peers, self._clock.tick
         narrow, ring = ([each for each in part if each in listed_peers] for part in self._divide_neighbors())
-        if self._was_ever_vouched and tick >= _WITNESS_TIMEOUT_TICKS + len(ring) > _WITNESS_TIMEOUT_TICKS:
+        is_restarted = self._was_ever_vouched or self._is_vouched_by_mirror
+        if is_restarted and tick >= _WITNESS_TIMEOUT_TICKS + len(ring) > _WITNESS_TIMEOUT_TICKS:
             offset = tick // _RETRY_TICKS * _WIDE_REQUEST_COUNT % len(ring)
-            ring = [each for each in ring if each not in self._replies] or ring[offset:]
+            unasked = [each for each in ring if each not in self._first_request_ticks]
+            ring = unasked or [each for each in ring if each not in self._replies] or ring[offset:]
             return narrow + ring[:_WIDE_REQUEST_COUNT]
         # Only a group's own members know its commits, and those with adjacent names may share a machine.
         selected = dict.fromkeys(narrow)
@@ -201,12 +204,15 @@ class StartupValidator:
             and all(len(attempt_ids) < RECENT_COMMIT_COUNT for attempt_ids in missing)
             and undecided <= self._recovered_attempts
         )
-        # The neighbors get time to contradict a mirror that was rolled back together with its peer.
-        has_waited = self._clock.tick >= _WITNESS_TIMEOUT_TICKS + 3 * _RETRY_TICKS
+        # Each neighbor gets time to contradict a mirror that was rolled back together with its peer.
+        tick = self._clock.tick
+        request_ticks = (self._first_request_ticks.get(neighbor, tick) for neighbor in neighbors)
+        has_waited = tick >= max(request_ticks, default=_WITNESS_TIMEOUT_TICKS) + 3 * _RETRY_TICKS
         is_vouched = is_vouched_by_neighbors or (self._is_vouched_by_mirror and has_waited)
         if is_vouched and awaited <= self._recovered_attempts:
             self._awaited_attempts = awaited
             self._fencing.vouch_for_boot()
             return
         for neighbor in self._select_requested_neighbors():
+            self._first_request_ticks.setdefault(neighbor, tick)
             self._outbox.send(neighbor, VouchRequest(self._fencing.nonce))
