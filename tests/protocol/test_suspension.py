@@ -414,6 +414,16 @@ def test_maintenance_lasts_across_a_restart_and_needs_no_delay(scenario):
     scenario.heal_and_check()
 
 
+def test_member_that_has_reported_its_suspension_knows_it_after_a_crash(scenario):
+    fleet = scenario.nodes["f"]
+    scenario.set_maintenance("f", is_enabled=True)
+    scenario.wait_until(lambda: fleet.get_status().state == "suspended")
+    scenario.hold_messages(MemberPoll, receiver="f")
+    scenario.restart_node("f")
+    scenario.run_for(2.0)
+    assert fleet.get_status().state == "suspended"
+
+
 def test_delegated_write_of_a_suspended_origin_does_not_commit_without_it():
     shares = {
         name: {

@@ -25,12 +25,19 @@ class Epochs:
     def __post_init__(self) -> None:
         self.listeners: list[Callable[[Mapping[str, int]], None]] = []
         """Called with the epochs that have changed."""
+        self._own_record_count = 0
+        """The log's record count after this member's own epoch was last adopted."""
 
     @property
     def controller(self) -> str:
         """By this peer's alliance.toml, or "" if that has no `[suspension]`."""
         suspension = self._membership_view.alliance.suspension
         return suspension.controller if suspension else ""
+
+    def is_durably_suspended(self) -> bool:
+        """Return whether this member is suspended, and would still know that after a restart."""
+        is_durable = self._outbox.durable_count >= self._own_record_count
+        return is_durable and self.state.is_suspended(self._membership_view.name)
 
     def log_record(self, record: SuspensionRecord) -> None:
         self.state.add_record(record)
@@ -51,6 +58,8 @@ class Epochs:
             adopted = {member: adopted[member] for member in adopted.keys() - neighbors}
         if adopted:
             self._outbox.log(record := EpochsChanged(dict(sorted(adopted.items()))))
+            if name in adopted:
+                self._own_record_count = self._outbox.request_sync()
             self.apply_record(record)
 
     def apply_record(self, record: EpochsChanged) -> None:

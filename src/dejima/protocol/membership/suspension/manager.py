@@ -225,6 +225,6 @@ class Suspensions:
             status.suspension = (
                 self._catch_up.describe_progress() or "waiting for the controller to resume it"
             )
-        if status.state == "ready" and state.is_suspended(name):
+        if status.state == "ready" and self.epochs.is_durably_suspended():
             status.state = "suspended"
         return status
