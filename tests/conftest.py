@@ -9,6 +9,7 @@ def test_write_reaches_the_end_of_a_chain(start_alliance):
 import gc
 import shutil
 import signal
+import subprocess
 from contextlib import ExitStack, closing
 from pathlib import Path
 from uuid import uuid4
@@ -95,6 +96,18 @@ def fork_servers():
     """It must see the environment before any other fixture changes it. Its processes start on demand."""
     with closing(ForkServers()) as servers:
         yield servers
+
+
+@pytest.fixture(scope="module", autouse=True)
+def reserve_ports():
+    """No concurrent test gets a port that this module or its commands have allocated, until it ends."""
+    with (
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE) as owner,
+        pytest.MonkeyPatch.context() as environment,
+    ):
+        environment.setenv("DEJIMA_PORT_OWNER", str(owner.pid))
+        yield
+        owner.kill()
 
 
 def _manage_clusters(request, tmp_path_factory, postgresql_peers, mysql_peers, default_worker_count):

@@ -25,7 +25,7 @@ _PRELOADED_MODULES = (
     *("dejima.server.replica", "dejima.server.witness", "dejima.tools.deployment", "psycopg"),
 )
 """Like `SHARED_MODULES`, they generate no random value. The PostgreSQL back end does."""
-_RUNTIME_VARIABLES = ("DEJIMA_DEBUG", "PYTEST_CURRENT_TEST")
+_RUNTIME_VARIABLES = ("DEJIMA_DEBUG", "DEJIMA_PORT_OWNER", "PYTEST_CURRENT_TEST")
 """No import reads them, so a fork can take their current values."""
 _SERVER_COUNT = 2
 """Successive deployed nodes use different servers, and so have different hash seeds."""
