@@ -97,6 +97,33 @@ def test_trigger_and_self_updating_column_take_effect_once(open_member):
     ]
 
 
+@pytest.mark.parametrize(
+    ("sql", "is_changed"),
+    [
+        ("UPDATE item SET value = value", False),
+        ("INSERT INTO item (id) VALUES (1) ON DUPLICATE KEY UPDATE value = 1", False),
+        ("UPDATE item SET at = now(6)", True),
+        ("UPDATE item SET id = id + 10", True),
+        ("UPDATE item SET value = NULL", True),
+    ],
+)
+@pytest.mark.parametrize("column_type", ["DATETIME", "TIMESTAMP"])
+def test_self_updating_column_changes_only_with_its_row(open_member, column_type, sql, is_changed):
+    column = f"ALTER TABLE item ADD at {column_type}(6) DEFAULT '2020-01-01' ON UPDATE NOW(6);"
+    member = open_member(ITEM_SCHEMA + column)
+    query = "SELECT *, at > '2020-01-01' FROM item ORDER BY id LIMIT 1"
+    [row] = member.commit_statements(sql, query).results[1].rows
+    assert member.select_rows(query) == [row]
+    assert row[-1] == is_changed
+
+
+def test_surrogate_code_point_is_refused(open_member):
+    member = open_member("CREATE TABLE item (id INT PRIMARY KEY, name TEXT)")
+    assert member.get_refusal("INSERT INTO item VALUES (1, x'eda080')").code == "invalid_value"
+    member.commit_statements("INSERT INTO item VALUES (1, 'a')")
+    assert member.select_rows("SELECT * FROM item") == [(1, "a")]
+
+
 def test_new_connection_captures_rows_although_a_replay_first_ran_the_triggers(open_member):
     """Connections share a trigger's cached body. In MySQL, it keeps the first result of `@name IS NULL`."""
     member = open_member(ITEM_SCHEMA + AUDIT_SCHEMA)

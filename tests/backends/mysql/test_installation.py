@@ -25,6 +25,17 @@ CREATE TABLE other (id INT PRIMARY KEY);"""
 SHARE = define_share("g.t", "id, value", "SELECT * FROM item")
 INCREMENT = "UPDATE item SET value = value + 1 WHERE id = 1"
 TRIGGER = "CREATE TRIGGER act AFTER UPDATE ON item FOR EACH ROW "
+MARIADB_CASES = [
+    ("CREATE SEQUENCE number; ALTER TABLE item ALTER value SET DEFAULT NEXT VALUE FOR number", "a sequence"),
+    (f"CREATE SEQUENCE number; {TRIGGER} DO NEXT VALUE FOR number", "NEXTVAL"),
+    (f"CREATE SEQUENCE number; {TRIGGER} DO nextval(number)", "NEXTVAL"),
+    ("ALTER TABLE item DROP PRIMARY KEY, ADD at DATETIME ON UPDATE now()", "no primary key"),
+    (
+        "DELETE FROM item; ALTER TABLE item ADD first_day DATE, ADD last_day DATE, "
+        "ADD PERIOD FOR days (first_day, last_day), ADD UNIQUE (value, days WITHOUT OVERLAPS)",
+        "WITHOUT OVERLAPS",
+    ),
+]
 
 
 @pytest.mark.parametrize(
@@ -43,15 +54,17 @@ TRIGGER = "CREATE TRIGGER act AFTER UPDATE ON item FOR EACH ROW "
         (f"{TRIGGER} BEGIN DECLARE CONTINUE HANDLER FOR SQLEXCEPTION BEGIN END; END", "HANDLER"),
         (f"{TRIGGER} INSERT INTO archive.item VALUES (NEW.id)", "database archive"),
         (f"{TRIGGER} SET @origin = dejima_origin()", "dejima_origin"),
+        *(MARIADB_CASES if mysql.is_mariadb() else []),
     ],
 )
 def test_unsupported_table_is_refused_before_any_change(open_member, mysql_url, script, cause):
     run_script(mysql_url, SCHEMA + script)
+    tables = mysql.run_sql(mysql_url, "SHOW TABLES")
     config = PeerConfig("fleet", "peer.toml", (), None, database=mysql_url, exempt_tables=("other",))
     assert cause in select_system(mysql_url).check_prerequisites(config)[0][0]
     with pytest.raises(ConfigurationError, match=cause):
         open_member(None, exempt_tables=("other",))
-    assert sorted(mysql.run_sql(mysql_url, "SHOW TABLES")) == [("item",), ("other",)]
+    assert mysql.run_sql(mysql_url, "SHOW TABLES") == tables
 
 
 def test_failed_schema_script_leaves_the_database_empty(open_member):
@@ -108,6 +121,26 @@ def test_direct_ddl_stops_writes_until_a_restart(open_member, connect_directly):
     assert member.commit_statements("INSERT INTO other VALUES (1, 'a')").operations == [
         ("other", None, (1, "a"))
     ]
+
+
+def test_truncation_changes_the_outside_version_although_the_peer_refills_the_table(
+    open_member, connect_directly
+):
+    member, connection = open_member(SCHEMA, SHARE), connect_directly()
+
+    def get_checked_version():
+        member.database.check_server()
+        member.database.backend.monitor._check.result()
+        return member.database.get_outside_version()
+
+    version = get_checked_version()
+    connection.execute("SET lock_wait_timeout = 5; CREATE INDEX by_value ON item (value)")
+    member.commit_statements("DELETE FROM item", "INSERT INTO item VALUES (2, 0)")
+    assert get_checked_version() == version
+    connection.execute("SET foreign_key_checks = 0; TRUNCATE item")
+    member.commit_statements("INSERT INTO item VALUES (3, 0)")
+    assert version != (version := get_checked_version())
+    assert get_checked_version() == version
 
 
 def test_write_without_its_capture_trigger_is_refused_at_once(open_member, connect_directly):

@@ -160,3 +160,23 @@ def test_standardized_sql_has_the_same_result(connect_directly, sql_mode):
         /*!50000 + 1 */, 3--1, '/* # */' # "
         FROM (SELECT 7 AS x) AS source"""
     assert standard.fetch_rows(standardize_sql(sql, sql_mode)) == original.fetch_rows(sql)
+
+
+@pytest.mark.parametrize("column", ["id", "twice"])
+def test_trigger_that_reads_a_column_before_its_computation_locks_what_it_finds(open_member, column):
+    member = open_member(
+        f"""CREATE TABLE rate (id INT PRIMARY KEY, fare INT); INSERT INTO rate VALUES (0, 1);
+        CREATE TABLE ride (id INT AUTO_INCREMENT PRIMARY KEY, fare INT, twice INT AS (fare * 2));
+        CREATE TRIGGER set_fare BEFORE INSERT ON ride FOR EACH ROW
+            SET NEW.fare = (SELECT fare FROM rate WHERE id = NEW.{column})"""
+    )
+    insertion = member.run_statements("INSERT INTO ride (fare) VALUES (0)")
+    assert have_conflict(insertion, member.run_statements("UPDATE rate SET fare = 2 WHERE id = 0"))
+
+
+@pytest.mark.skipif(not mysql.is_mariadb(), reason="MySQL refuses the comparison")
+def test_invalid_date_conflicts_with_the_zero_date(open_member):
+    member = open_member("CREATE TABLE ride (day DATE PRIMARY KEY); INSERT INTO ride VALUES ('0000-00-00')")
+    read = member.run_statements("SELECT 1 FROM ride WHERE day = '2024-13-45'")
+    assert read.steps[0].results[0].rows
+    assert have_conflict(read, member.run_statements("DELETE FROM ride"))

@@ -100,3 +100,11 @@ def test_malformed_url_is_refused_without_its_password(tmp_path, url):
     with pytest.raises(ConfigurationError, match="MySQL URL is malformed") as raised:
         load_peer(directory, load_alliance(directory), "a")
     assert "sec" not in str(raised.value)
+
+
+def test_truncation_stops_the_group(start_alliance):
+    cluster = start_alliance(create_note_alliance("ab", database="mysql"))
+    cluster.commit_transaction("a", INCREMENT)
+    cluster.query_database("a", "TRUNCATE item")
+    wait_until(lambda: any(entry["event"] == "copies_differ" for entry in cluster.read_log("a")))
+    wait_until(lambda: cluster.submit_transaction("b", INCREMENT)["error"]["code"] == "group_not_started")

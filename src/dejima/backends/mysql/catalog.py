@@ -144,6 +144,12 @@ class MemberSchema:
         reasons = select_managed_tables(config, graph)
         self._unmanaged_tables = frozenset(names).difference(reasons)
         self.tables = {name: self._build_table(name) for name in sorted(reasons)}
+        self._tables_with_periods = {
+            name
+            for name, table in self.tables.items()
+            for _, sql in connection.fetch_rows(f"SHOW CREATE TABLE {quote_name(table.declared_name)}")
+            if " WITHOUT OVERLAPS)" in sql
+        }
         for table in self.tables.values():
             indexed_names = {name for index in table.definition.indexes for name in index.columns}
             for column in table.definition.columns:
@@ -196,7 +202,10 @@ class MemberSchema:
             indexes[index_name] = replace(
                 index, columns=(*index.columns, column_name and fold_name(column_name))
             )
-        triggers = [self._analyzer.describe_trigger(each) for each in self._list_triggers(name)]
+        late_columns = [
+            each.name for each in columns if each.is_generated or each.default_sql == AUTO_INCREMENT_DEFAULT
+        ]
+        triggers = [self._analyzer.describe_trigger(each, late_columns) for each in self._list_triggers(name)]
         triggers += [
             Trigger(
                 each, f"BEFORE UPDATE BEGIN SET NEW.{quote_name(each)} = now(); END", (), (each,), ("update",)
@@ -280,7 +289,14 @@ class MemberSchema:
                     f"has the unique index {index_name} on a prefix or an expression",
                     "index a whole column",
                 )
-        for column_name, declared_type, _, _, extra, collation in self._columns[name]:
+        if name in self._tables_with_periods:
+            yield "has a key WITHOUT OVERLAPS", "drop that key"
+        table = self.tables[name]
+        if self.is_mariadb and table.self_updating_columns and not table.definition.primary_key:
+            yield "has a column with ON UPDATE, but no primary key", "add a primary key"
+        for column_name, declared_type, _, default, extra, collation in self._columns[name]:
+            if "nextval(" in (default or ""):  # The replay after a restore would not advance the sequence.
+                yield f"has column {column_name}, whose default uses a sequence", "use AUTO_INCREMENT"
             if get_base_type(declared_type) not in CODECS or "invisible" in extra.lower():
                 yield f"has the unsupported column {column_name} {declared_type} {extra}".strip(), "change it"
             if collation and collation.partition("_")[0] not in domains.CHARACTER_SETS:

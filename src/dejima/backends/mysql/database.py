@@ -40,6 +40,9 @@ class MysqlDatabase(Adapter):
         self.store = self.backend.store
         try:
             super().__init__(self.backend, alliance, config)
+        except BaseException:
+            self.backend.monitor.close()
+            raise
         finally:
             self.backend.end_trial()
 
@@ -55,7 +58,8 @@ class MysqlDatabase(Adapter):
         return self.store.problem or self.backend.monitor.problem
 
     def get_outside_version(self) -> str:
-        return f"{self.backend.monitor.version} {self.backend.monitor.problem}"
+        monitor = self.backend.monitor
+        return f"{monitor.version} {monitor.rebuild_count} {monitor.problem}"
 
     def get_server_writer(self) -> ServerWriter:
         return self.store

@@ -3,6 +3,8 @@
 import re
 from array import array
 from collections.abc import Callable
+from contextlib import suppress
+from datetime import date
 from itertools import accumulate
 from typing import Any
 
@@ -17,7 +19,6 @@ _WEIGHTED_COLLATION_PATTERN = re.compile(
     r"\w+_(general|unicode|unicode_520)(_nopad)?_ci|latin1_swedish_ci|utf8mb4_0900_ai_ci"
 )
 """The weights of a string are those of its characters: there are no contractions and no further levels."""
-_DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d", re.ASCII)
 _UUID_PATTERN = re.compile(r"[0-9a-f]{32}")
 _MAX_EXACT_DIGIT_COUNT = 15
 _CODE_POINT_COUNT = 0x30000
@@ -98,9 +99,11 @@ def _encode_bytes(value: Any) -> bytes:
 
 
 def _encode_date(value: Any) -> str:
-    if type(value) is not str or not _DATE_PATTERN.fullmatch(value):
-        raise UnboundedReadError
-    return value
+    """MariaDB compares an invalid date as 0000-00-00."""
+    with suppress(TypeError, ValueError):
+        if date.fromisoformat(value).isoformat() == value:
+            return str(value)
+    raise UnboundedReadError
 
 
 def _encode_uuid(value: Any) -> str:

@@ -165,7 +165,18 @@ def _build_guard(table: StoredTable, event: str, peer: str) -> str:
     return f"BEGIN {' '.join(statements)} END"
 
 
-def _build_capture(table: StoredTable, event: str) -> str:
+def _build_skipped_update_test(table: StoredTable) -> str:
+    """MariaDB does not store an otherwise unchanged row, although NEW has the current time.
+
+    The times are compared as text, because `<=>` with a TIMESTAMP of NEW is false for equal values.
+    """
+    key = " AND ".join(f"{name} = NEW.{name}" for name in map(quote_name, table.definition.primary_key))
+    names = map(quote_name, sorted(table.self_updating_columns))
+    is_stored = " AND ".join(f"CAST({name} AS CHAR) <=> CAST(NEW.{name} AS CHAR)" for name in names)
+    return f"EXISTS (SELECT 1 FROM {quote_name(table.declared_name)} WHERE {key} AND NOT ({is_stored}))"
+
+
+def _build_capture(table: StoredTable, event: str, is_mariadb: bool) -> str:
     columns = list(zip(table.definition.columns, table.codecs, strict=True))
 
     def encode_image(row: str) -> str:
@@ -183,18 +194,20 @@ def _build_capture(table: StoredTable, event: str) -> str:
         statements.append(_build_signal(condition, INEXACT_JSON_ERROR, message))
     old = "NULL" if event == "INSERT" else encode_image("OLD")
     new = "NULL" if event == "DELETE" else encode_image("NEW")
+    if is_mariadb and event == "UPDATE" and table.self_updating_columns:
+        new = f"IF({_build_skipped_update_test(table)}, {old}, {new})"
     statements.append(
         f"INSERT INTO {CAPTURE_TABLE} VALUES (NULL, {quote_text(table.definition.name)}, {old}, {new});"
     )
     return f"IF @@foreign_key_checks THEN {' '.join(statements)} END IF"
 
 
-def _list_triggers(table: StoredTable, peer: str) -> Iterator[tuple[str, str, str]]:
+def _list_triggers(table: StoredTable, peer: str, is_mariadb: bool) -> Iterator[tuple[str, str, str]]:
     """Yield the timing, the event and the body of each of the peer's triggers."""
     for event in ("INSERT", "UPDATE", "DELETE"):
         yield "BEFORE", event, _build_guard(table, event, peer)
     for event in ("INSERT", "UPDATE", "DELETE"):
-        yield "AFTER", event, _build_capture(table, event)
+        yield "AFTER", event, _build_capture(table, event, is_mariadb)
 
 
 def install_triggers(connection: Connection, schema: MemberSchema, peer: str) -> None:
@@ -209,7 +222,7 @@ def install_triggers(connection: Connection, schema: MemberSchema, peer: str) ->
         names_by_event.setdefault((table_name, timing, event), []).append(name)
     creations, kept_names, new_tables = [], set(), set()
     for table in schema.tables.values():
-        for timing, event, body in _list_triggers(table, peer):
+        for timing, event, body in _list_triggers(table, peer, schema.is_mariadb):
             names = names_by_event.get((table.declared_name, timing, event), [])
             if timing == "BEFORE" and own_names.isdisjoint(names):
                 new_tables.add(table.definition.name)

@@ -23,7 +23,7 @@ IS_NOT_REPLAY_SQL = f"@@foreign_key_checks OR NOT ({IS_WRITER_SQL})"
 
 _WRAPPER_PATTERN = re.compile(rf"IF {re.escape(IS_NOT_REPLAY_SQL)} THEN\s(.*)\s;\sEND IF\s*", re.DOTALL)
 _SESSION_WORDS = SESSION_FUNCTIONS | split_names(
-    "foreign_key_checks handler savepoint sql_mode time_zone unique_checks"
+    "foreign_key_checks handler nextval savepoint sql_mode time_zone unique_checks"
 )
 _UNREADABLE_PREFIX = f"{OWN_PREFIX}unreadable "
 """Starts the word that stands for the body of a routine without a visible definition."""
@@ -109,6 +109,8 @@ class CodeAnalyzer:
             following[0] in ("(", "=", ":", "for") or word == "savepoint"
         ):
             return word.upper()
+        if (previous, word, following[0]) == ("next", "value", "for"):
+            return "NEXTVAL"
         if word == "ignore" and previous in ("insert", "update", "delete", "low_priority", "quick"):
             return "IGNORE"
         if following[0] == "." and word not in self._relations and word not in ("old", "new"):
@@ -123,8 +125,11 @@ class CodeAnalyzer:
             return [remove_column_names(sql, MYSQL_SYNTAX) for sql in _split_body(body)[0]]
         return [body]
 
-    def describe_trigger(self, trigger: MemberTrigger) -> Trigger:
-        """A body of IF, SET NEW, SIGNAL and single-table writes locks rows. Any other locks its tables."""
+    def describe_trigger(self, trigger: MemberTrigger, late_columns: Collection[str]) -> Trigger:
+        """A body of IF, SET NEW, SIGNAL and single-table writes locks rows. Any other locks its tables.
+
+        The server computes `late_columns` after the BEFORE triggers, so an image lacks the values they read.
+        """
         body, is_after = trigger.get_standard_body().strip(), trigger.timing == "AFTER"
         header = (
             f"CREATE TRIGGER {trigger.name} {trigger.timing} {trigger.event} ON {trigger.table} FOR EACH ROW"
@@ -136,6 +141,10 @@ class CodeAnalyzer:
         except StatementError:
             tables = tuple(sorted(self.find_relations(body)))
             return Trigger(trigger.name, sql, tables, () if is_after else None, events, is_after=is_after)
+        if not is_after:
+            words = split_words(body, MYSQL_SYNTAX)
+            triples = set(zip(words, words[1:], words[2:], strict=False))
+            assigned_columns += [name for name in late_columns if ("new", ".", name) in triples]
         return Trigger(trigger.name, sql, (), tuple(assigned_columns), events, tuple(statements), is_after)
 
 

@@ -1,4 +1,4 @@
-"""Notices DDL that other connections run on the managed tables."""
+"""Notices DDL that other connections run on the managed tables, including TRUNCATE."""
 
 import re
 import zlib
@@ -15,6 +15,7 @@ from dejima.sql.tokens import fold_name
 
 _IRRELEVANT_PATTERN = re.compile(r",?\n  (FULLTEXT |SPATIAL )?KEY .*?(?=,?\n)| AUTO_INCREMENT=\d+")
 """An index that is not unique changes no result."""
+_BEGIN_SNAPSHOT_SQL = "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY"
 
 
 class SchemaMonitor:
@@ -22,12 +23,20 @@ class SchemaMonitor:
 
     def __init__(self, connection: Connection, schema: MemberSchema) -> None:
         self.problem = ""
+        self.rebuild_count = 0
+        """How often a table may have been truncated or rebuilt, which changes no definition."""
         self._url, self._schema = connection.url, schema
-        self._connection: Connection | None = None
         self._definitions = self._read_definitions(connection)
+        self._connection = self._connect()
         self.version = zlib.crc32(repr(sorted(self._definitions.items())).encode())
         self._executor = ThreadPoolExecutor(1)
         self._check: Future[None] | None = None
+
+    def _connect(self) -> Connection:
+        """`wait_timeout` ends the snapshot of a paused peer, which delays the server's purge."""
+        connection = Connection(self._url)
+        connection.execute(f"SET lock_wait_timeout = 1, wait_timeout = 60; {_BEGIN_SNAPSHOT_SQL}")
+        return connection
 
     def _read_definitions(self, connection: Connection) -> dict[str, object]:
         """Return a value by the description of each object that the compiled rules depend on."""
@@ -52,9 +61,9 @@ class SchemaMonitor:
 
     def _check_definitions(self) -> None:
         with suppress(StorageError):  # The writer's connection reports an unreachable server.
-            if self._connection is None or self._connection.is_closed:
-                self._connection = Connection(self._url)
-                self._connection.execute("SET lock_wait_timeout = 1")
+            if self._connection.is_closed:
+                self._connection = self._connect()
+            self._renew_snapshot(self._connection)
             try:
                 old, new = self._definitions, self._read_definitions(self._connection)
                 names = sorted(name for name in old | new if old.get(name) != new.get(name))
@@ -66,7 +75,19 @@ class SchemaMonitor:
                 f"another connection changed {names[0]}: undo that, or restart the peer" if names else ""
             )
 
+    def _renew_snapshot(self, connection: Connection) -> None:
+        """The server refuses to read a table that was truncated or rebuilt after the snapshot began.
+
+        Those reads lock the tables against DDL until the next snapshot begins.
+        """
+        names = (quote_name(table.declared_name) for table in self._schema.tables.values())
+        reads = (f"SELECT 1 FROM {name} USE INDEX () LIMIT 1" for name in names)
+        try:
+            connection.execute(";".join([*reads, _BEGIN_SNAPSHOT_SQL]))
+        except ServerError:  # After a lock timeout, it is unknown.
+            connection.execute(_BEGIN_SNAPSHOT_SQL)
+            self.rebuild_count += 1
+
     def close(self) -> None:
-        if self._check is not None:
-            self._check.add_done_callback(lambda _: self._connection.close() if self._connection else None)
+        self._executor.submit(lambda: self._connection.close())
         self._executor.shutdown(wait=False)

@@ -56,7 +56,10 @@ def format_literal(value: Any) -> str:
 
 
 def _decode_text(field: str) -> str:
-    return bytes.fromhex(field).decode()
+    try:
+        return bytes.fromhex(field).decode()
+    except UnicodeDecodeError:  # MariaDB stores surrogate code points.
+        raise StepError("invalid_value", "a changed row has text that is not valid UTF-8") from None
 
 
 def _format_number(value: Any) -> str:
