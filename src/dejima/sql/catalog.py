@@ -13,6 +13,12 @@ NOTIFICATION_TABLE = "pg_catalog.pg_notify"
 """Is in no catalog. An operation that inserts a channel and a payload there stands for a notification."""
 
 
+class VirtualTable(Struct, frozen=True):
+    rowid_names: tuple[str, ...]
+    """The columns through which a write sets the rowid. For an R-tree, that is its first column."""
+    is_rtree: bool
+
+
 class Catalog(Struct, frozen=True):
     """Names are normalized by `normalize_name`."""
 
@@ -26,8 +32,8 @@ class Catalog(Struct, frozen=True):
     """The tables that each user-defined function may read or write, by unqualified lower-case name."""
     qualified_names: dict[str, str] = {}
     """The full name of each table or view that PostgreSQL's search_path finds outside schema public."""
-    virtual_tables: frozenset[str] = frozenset()
-    """SQLite's full-text and spatial indexes. Only triggers use them, in apply order and without locks."""
+    virtual_tables: dict[str, VirtualTable] = {}
+    """SQLite's full-text and spatial indexes. Only triggers use them, in apply order."""
     partition_roots: dict[str, str] = {}
     """The partitioned table of each partition."""
     management_reasons: dict[str, str] = {}

@@ -149,6 +149,55 @@ def test_insertions_of_one_full_text_rowid_conflict(tmp_path, source, is_rowid_k
         assert have_conflict(first, other) != is_rowid_known
 
 
+RTREE = "rtree(id, low, high); INSERT INTO box VALUES (1, 0, 9), (2, 0, 9)"
+FTS = "{}; INSERT INTO box (rowid, note) VALUES (1, ''), (2, '')"
+
+
+@pytest.mark.parametrize(
+    ("module", "body", "expected_conflicts"),
+    [
+        (RTREE, "REPLACE INTO box VALUES (new.driver_id, 0, 1)", (True, False)),
+        (RTREE, "INSERT OR IGNORE INTO box (low, high, id) VALUES (0, 1, new.driver_id)", (True, False)),
+        (RTREE, "INSERT INTO box SELECT new.driver_id + 5, 0, 1", (True, True)),
+        (RTREE, "INSERT INTO box (low, high) VALUES (0, 1)", (False, False)),
+        (RTREE, "UPDATE box SET low = new.id WHERE id = new.driver_id", (True, False)),
+        (RTREE, "UPDATE box SET low = new.id WHERE id = new.driver_id OR high > 0", (True, True)),
+        (RTREE, "UPDATE box SET low = new.id", (True, True)),
+        (RTREE, "UPDATE box SET (low, id) = (0, 7) WHERE id = new.driver_id", (True, True)),
+        (FTS.format("fts5(note)"), "UPDATE box SET rowid = 7 WHERE rowid = new.driver_id", (True, True)),
+        (FTS.format("fts4(note)"), "UPDATE box SET note = '', docid = 7 WHERE docid = 1", (True, True)),
+        (FTS.format("fts5(note)"), "UPDATE box SET note = new.id WHERE rowid > 0", (False, False)),
+        (
+            FTS.format("fts5(docid, note)"),
+            "REPLACE INTO box (docid, rowid) VALUES (new.id, new.driver_id)",
+            (True, False),
+        ),
+    ],
+)
+def test_writes_that_could_fail_in_commit_order_conflict(tmp_path, module, body, expected_conflicts):
+    schema = f"CREATE VIRTUAL TABLE box USING {module};" + build_schema({"AFTER INSERT": f"{body};"})
+    with open_member(tmp_path, schema) as member:
+        trials = [
+            member.run_statements(f"INSERT INTO ride VALUES ({key}, '', {driver_id})")
+            for key, driver_id in ((1, 1), (2, 1), (3, 2))
+        ]
+        assert [trial.steps[0].refusal for trial in trials] == [None] * 3
+        assert tuple(have_conflict(trials[0], other) for other in trials[1:]) == expected_conflicts
+
+
+def test_ignored_insertion_takes_effect_after_a_concurrent_deletion(tmp_path):
+    bodies = {
+        "AFTER INSERT": "INSERT OR IGNORE INTO search (rowid, note) VALUES (new.driver_id, new.note);",
+        "AFTER DELETE": "DELETE FROM search WHERE rowid = old.driver_id;",
+    }
+    with open_member(tmp_path, build_schema(bodies)) as member:
+        member.commit_statements("INSERT INTO ride VALUES (1, 'dog', 1)")
+        writes = ("DELETE FROM ride WHERE id = 1", "INSERT INTO ride VALUES (2, 'cat', 1)")
+        for trial in list(map(member.run_statements, writes)):
+            member.apply_trial(trial)
+        assert member.select_rows(SELECT_INDEX) == [(1, "cat")]
+
+
 def test_assigned_rowid_conflicts_only_with_an_explicit_one(tmp_path):
     bodies = {
         "AFTER INSERT": "INSERT INTO search (note) VALUES (new.note);",

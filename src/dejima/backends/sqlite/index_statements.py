@@ -29,7 +29,7 @@ class IndexStatement:
     def __init__(self, trigger_sql: str, table: StoredTable | None) -> None:
         """`table` is that of the trigger, or None for a view."""
         tokens = Tokens(trigger_sql, SQLITE_SYNTAX)
-        self._is_insert = tokens[0] in ("insert", "replace")
+        self._may_be_skipped = tokens[0] in ("insert", "replace") and tokens[2] != "ignore"
         self.arguments: list[str] = []
         """The trigger's expression for each parameter."""
         self.sql, index = _rewrite_conflict_clause(tokens)
@@ -55,7 +55,7 @@ class IndexStatement:
 
     def build_recording(self) -> str:
         """Return what follows the statement in a trial. An outer OR IGNORE may have skipped its row."""
-        return self.build_call(RECORD_FUNCTION) + (" WHERE changes()" if self._is_insert else "")
+        return self.build_call(RECORD_FUNCTION) + (" WHERE changes()" if self._may_be_skipped else "")
 
 
 def _rewrite_conflict_clause(tokens: Tokens) -> tuple[str, int]:

@@ -14,7 +14,7 @@ from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.absent_members import ABSENT_MEMBER_TABLE
 from dejima.engine.backend import RowLayout
 from dejima.errors import StorageError
-from dejima.sql.catalog import Catalog
+from dejima.sql.catalog import Catalog, VirtualTable
 from dejima.sql.definitions import ROWID_NAMES, Column, ForeignKey, Index, Table, Trigger
 from dejima.sql.dialect import Dialect
 from dejima.sql.tokens import Tokens, fold_name
@@ -86,9 +86,28 @@ def read_catalog(connection: apsw.Connection, tables: Collection[StoredTable], d
         {table.definition.name: table.definition for table in tables},
         views,
         view_triggers={name: found for name, found in _read_triggers(connection).items() if name in views},
-        virtual_tables=list_virtual_tables(connection),
+        virtual_tables={
+            name: _read_virtual_table(connection, name) for name in list_virtual_tables(connection)
+        },
         ordered_collations=frozenset([None, "BINARY"] if connection.pragma("encoding") == "UTF-8" else []),
     )
+
+
+def _read_virtual_table(connection: apsw.Connection, name: str) -> VirtualTable:
+    [(sql,)] = _fetch_rows(
+        connection, "SELECT sql FROM main.sqlite_schema WHERE lower(name) = ? AND type = 'table'", name
+    )
+    tokens = Tokens(sql, SQLITE_SYNTAX)
+    module = tokens.get_name(tokens.find_token(0, "using") + 1)
+    if not module.startswith(("fts", "rtree")):  # This connection may lack the module.
+        return VirtualTable(ROWID_NAMES, is_rtree=False)
+    columns = [
+        fold_name(row[1]) for row in _fetch_rows(connection, "SELECT * FROM pragma_table_info(?)", name)
+    ]
+    if module.startswith("rtree"):
+        return VirtualTable((columns[0],), is_rtree=True)
+    names = (*ROWID_NAMES, "docid") if module in ("fts3", "fts4") else ROWID_NAMES
+    return VirtualTable(tuple(each for each in names if each not in columns), is_rtree=False)
 
 
 def read_view_definitions(connection: apsw.Connection) -> dict[str, list[str]]:

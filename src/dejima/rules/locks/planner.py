@@ -6,7 +6,7 @@ the intention locks.
 """
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from functools import cache, cached_property, partial
+from functools import cache, cached_property
 from itertools import product
 
 from dejima.model.changes import READ, LockSet, merge_locks
@@ -20,7 +20,7 @@ from dejima.rules.locks.schema import Schema, TableSchema
 from dejima.rules.locks.scopes import Relation
 from dejima.rules.locks.sessions import SessionPlanner
 from dejima.rules.locks.statements import StatementPlan
-from dejima.rules.locks.virtual_rows import TABLES_BY_KEY_NAME, add_virtual_row_locks
+from dejima.rules.locks.virtual_rows import TABLES_BY_KEY_NAME, VirtualRowLocker
 from dejima.rules.locks.writes import StatementAnalyzer
 from dejima.sql.catalog import INDEX_STATEMENT_TABLE, Catalog
 
@@ -130,7 +130,7 @@ class LockPlanner:
 
     def _compile_row_function(self, table: str) -> Callable[[Image | None, Image | None, LockSet], None]:
         if table == INDEX_STATEMENT_TABLE:
-            return partial(add_virtual_row_locks, self._schema.dialect)
+            return VirtualRowLocker(self._schema.catalog.virtual_tables, self._schema.dialect).add_locks
         if table not in self._row_plans:  # An operation may also stand for a notification or a sequence.
             return lambda old, new, locks: None
         return self._row_plans[table].compile_function()
