@@ -131,6 +131,16 @@ def test_commands_keep_an_undecided_vote(start_alliance):
     assert value == 10 + note_count
 
 
+def test_clean_stop_leaves_no_vote_of_a_rejected_write(start_alliance):
+    alliance = create_note_alliance("ab", "bc")
+    alliance.get_share("c", "bc")["reject"] = [{"when": "new.value > 0", "message": "positive"}]
+    cluster = start_alliance(alliance)
+    assert cluster.submit_transaction("b", INCREMENT)["status"] == "rejected"
+    cluster.stop_node("a")
+
+    assert "are erased" in run_peer_command(cluster, "uninstall")
+
+
 def test_mirror_restores_a_peer_whose_disk_is_lost_right_after_resynchronize(start_alliance):
     cluster = start_alliance(create_note_alliance("ab"))
     stop_group(cluster, "item")

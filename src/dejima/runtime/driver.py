@@ -196,6 +196,14 @@ class Driver(EventDriver):
     def handle_failover(self, node: str) -> None:
         self.call_node(self._node.handle_failover, node)
 
+    def request_sync(self) -> None:
+        """Make the records durable whose sync the node has not requested."""
+        self._needs_sync = True
+        self.schedule_poll()
+
+    def is_syncing(self) -> bool:
+        return self._needs_sync or self._syncing_count is not None
+
     async def close(self) -> None:
         """Stop polling. Buffered records are dropped, as in a crash: nothing depends on them."""
         self.is_stopped = True

@@ -319,8 +319,13 @@ class RunningPeer:
         while monotonic() < deadline and not self._driver.is_stopped:
             status = self.get_status()
             if not (status.open_request_count or (status.undecided_attempts and not self._has_successor)):
-                return
+                break
             await asyncio.sleep(DRAIN_CHECK_SECONDS)
+        if not self._has_successor:
+            # Without the record of its abort, a vote would look undecided to the commands for a stopped peer.
+            self._driver.request_sync()
+            while self._driver.is_syncing() and self._driver.may_communicate() and monotonic() < deadline:
+                await asyncio.sleep(DRAIN_CHECK_SECONDS)
 
     def _check_admission(self, idempotency_key: str | None) -> Refusal | None:
         """Return the refusal of a new write that the process does not accept now."""
