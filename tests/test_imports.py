@@ -43,7 +43,6 @@ LAYER_INDEXES = {package: index for index, layer in enumerate(LAYERS) for packag
 SINGLE_DATABASE_MODULES = {
     "sqlite": (
         "frontends.sqlite_sessions",
-        "frontends.snapshots",
         *("proofs.datalog_laws", "proofs.plans.sqlite", "proofs.symbolic.sqlite"),
         # A mirror, a backup and a standby hold copies of a database file.
         *("replication.direct_changes", "replication.imported_rows", "replication.messages"),
@@ -58,7 +57,7 @@ SINGLE_DATABASE_MODULES = {
         "tools.scratch_sqlite",
         "verification.simulation",
     ),
-    "mysql": ("tools.mysql", "tools.scratch_mysql"),
+    "mysql": ("frontends.mysql_port", "tools.mysql", "tools.scratch_mysql"),
     "postgresql": (
         # The relay, the service that it calls, and the workers that run it and the trials.
         *("frontends.postgresql_relay", "runtime.service", "server.service", "server.workers"),

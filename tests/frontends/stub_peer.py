@@ -1,7 +1,6 @@
 """The real client servers in front of a scripted peer, for schedules that a cluster cannot reproduce."""
 
 import asyncio
-import os
 import socket
 import threading
 from collections import deque
@@ -38,7 +37,6 @@ def echo_parameters(statement):
 class StubReader:
     def __init__(self, peer):
         self.peer = peer
-        self.wal_filename = os.devnull
         self.catalog = Catalog(SQLITE_DIALECT, {})
         self.fractional_names = set()
 
@@ -46,6 +44,9 @@ class StubReader:
         return False
 
     def begin_snapshot(self):
+        return 0
+
+    def get_wal_bytes(self):
         return 0
 
     def end_snapshot(self):

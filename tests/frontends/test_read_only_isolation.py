@@ -177,7 +177,7 @@ def test_expired_snapshot_is_valid_until_the_next_commit(tmp_path, monkeypatch, 
 
     async def read_snapshot(member):
         service = SimpleNamespace(name="a", rules_version=0, open_reader=member.database.open_reader)
-        with closing(snapshots.SnapshotPool(service)) as pool:
+        with closing(snapshots.SnapshotPool(service, 1)) as pool:
             snapshot = pool.open_snapshot()
             for _ in range(2):
                 assert snapshot.execute_query(count_query, 5).rows == [(0,)]

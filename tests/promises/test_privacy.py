@@ -5,8 +5,10 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import pymysql
 import pytest
 
+from tests.frontends.mysql_port.fleet import get_login
 from tests.support.alliances import AllianceBuilder
 from tests.support.clusters import wait_until
 from tests.support.proxies import record_traffic
@@ -98,14 +100,14 @@ def run_workload(cluster, sqlite_peer, mysql_peers):
             sql = f"UPDATE item SET value = -{value} WHERE id = 2"
             outcome = cluster.submit_transaction(peer, sql)
             assert outcome["error"]["peer"] == PEERS[value // 10 - 1]
-            if peer in mysql_peers:  # It has no SQL port.
-                yield peer, outcome
-                continue
+            url = cluster.manifest.peers[peer].sql_url
             with (
-                psycopg.connect(cluster.manifest.peers[peer].sql_url, autocommit=True) as connection,
-                pytest.raises(psycopg.DatabaseError) as error,
+                pymysql.connect(**get_login(url), autocommit=True, ssl_disabled=True)
+                if peer in mysql_peers
+                else psycopg.connect(url, autocommit=True) as connection,
+                pytest.raises((psycopg.DatabaseError, pymysql.DatabaseError)) as error,
             ):
-                connection.execute(sql)
+                connection.cursor().execute(sql)
             yield peer, (outcome, str(error.value))
     with ThreadPoolExecutor(12) as pool:
         yield from pool.map(lambda peer: (peer, cluster.commit_transaction(peer, INCREMENT)), PEERS * 30)

@@ -34,8 +34,10 @@ class DatabaseSystem(ABC):
     """Whether the database runs in the peer's process. Otherwise the replicas of a peer share a server."""
     has_parallel_queries = False
     """Whether a scan uses all cores of the server, so that a second one should wait for it."""
-    has_sql_port = True
-    """If False, the SQL port refuses every login."""
+    sql_url_scheme: str
+    """Names the protocol of the SQL port."""
+    max_snapshot_count = 1024
+    """Of the read-only transactions that the peer emulates."""
     has_session_relay = False
     """Whether the SQL port relays each session to the server. Otherwise the peer emulates sessions."""
     create_read_pipeline: Callable[[Reader, AbstractEventLoop], ReadPipeline] | None = None

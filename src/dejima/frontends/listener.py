@@ -64,10 +64,15 @@ class ClientConnection(asyncio.Protocol):
         self.listener.connections.discard(self)
         self.listener.remove_authenticated(self)
 
-    async def upgrade_to_tls(self, tls_context: ssl.SSLContext) -> None:
-        """Encrypt an open connection before it authenticates, or raise `ConnectionResetError`."""
+    async def upgrade_to_tls(self, tls_context: ssl.SSLContext, received_data: bytes = b"") -> None:
+        """Encrypt an open connection before it authenticates, or raise `ConnectionResetError`.
+
+        `received_data` is the part of the client's handshake that has already been read.
+        """
         tls_transport = TlsTransport(self, tls_context)
         tls_transport.take_over(self.transport, self._set_transport)
+        if received_data:
+            tls_transport.data_received(received_data)
         if not await asyncio.shield(tls_transport.handshake):
             self.listener.connections.discard(self)
             raise ConnectionResetError(tls_transport.violation)

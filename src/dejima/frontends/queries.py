@@ -95,7 +95,7 @@ class QueryExecutor:
         self._describe_pool = ReadPool("describe", limits.DESCRIBE_THREAD_COUNT)
         self._idle_readers: list[tuple[Reader, int]] = []
         """Each with the `rules_version` at which it was opened."""
-        self.snapshots = SnapshotPool(service)
+        self.snapshots = SnapshotPool(service, system.max_snapshot_count)
         self._slow_sql: set[str] = set()
         self._worker_queries: set[WorkerQuery] = set()
         self._pipeline: tuple[ReadPipeline, int] | None = None

@@ -2,6 +2,7 @@
 
 import asyncio
 import ipaddress
+from collections.abc import Callable
 from functools import partial
 from socket import socket
 
@@ -10,8 +11,27 @@ from dejima.errors import ConfigurationError
 from dejima.frontends.context import ApiContext, RelayContext
 from dejima.frontends.http.connection import HttpConnection
 from dejima.frontends.http.routes import PeerRouter
-from dejima.frontends.listener import Listener, open_listening_sockets
+from dejima.frontends.listener import ClientConnection, Listener, open_listening_sockets
 from dejima.runtime.service import PeerService
+
+ConnectionFactory = Callable[[Listener], ClientConnection]
+
+
+def _create_postgresql_port(context: ApiContext) -> ConnectionFactory:
+    from dejima.frontends.pgwire.server import SqlServer  # Its modules take 2 MB.
+
+    relay_context = RelayContext(context.service, context.queries, context.monitor.record_outcome)
+    return SqlServer(context, relay_context).create_connection
+
+
+def _create_mysql_port(context: ApiContext) -> ConnectionFactory:
+    from dejima.frontends.mysql_port.server import MysqlServer  # It needs the optional PyMySQL.
+
+    return MysqlServer(context).create_connection
+
+
+_SQL_PORTS = {"postgresql": _create_postgresql_port, "mysql": _create_mysql_port}
+"""By `DatabaseSystem.sql_url_scheme`."""
 
 
 class ClientApis:
@@ -48,10 +68,7 @@ class ClientApis:
             tls_context = context.certificate.tls_context
             self.listeners.append(await Listener(context).start(create_connection, http_sockets, tls_context))
         if sql_sockets:
-            from dejima.frontends.pgwire.server import SqlServer  # Its modules take 2 MB.
-
-            relay_context = RelayContext(context.service, context.queries, context.monitor.record_outcome)
-            create_sql_connection = SqlServer(context, relay_context).create_connection
+            create_sql_connection = _SQL_PORTS[context.system.sql_url_scheme](context)
             self.listeners.append(await Listener(context).start(create_sql_connection, sql_sockets))
         return self.listeners[first_index:]
 

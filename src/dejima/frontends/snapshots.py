@@ -1,36 +1,42 @@
-"""The snapshots of read-only transactions at a SQLite member, which take no locks.
+"""The snapshots of read-only transactions in emulated sessions, which take no locks.
 
 SQLite cannot restart its write-ahead log during a read transaction. So while that file is large, a snapshot
 keeps none open between queries, and fails with a conflict if the database changes.
 """
 
 import asyncio
-import os
 import threading
 import time
-from contextlib import suppress
-from typing import TYPE_CHECKING, cast
+from typing import Protocol, cast
 
+from dejima.engine.interface import Reader
 from dejima.model.transactions import Refusal, RefusalError, Statement, StatementResult, Status
 from dejima.runtime.descriptors import get_descriptor_share
 from dejima.runtime.service import DataService
 
-if TYPE_CHECKING:
-    from dejima.backends.sqlite.reader import SqliteReader
-
 MAX_WAL_BYTES = 256 << 20
 MAX_SNAPSHOT_SECONDS = 3600.0
 """A read transaction also keeps erased values in the files."""
-MAX_SNAPSHOT_COUNT = 1024
 CHECK_INTERVAL_SECONDS = 0.25
 _MAX_IDLE_READER_COUNT = 32
 _READER_DESCRIPTOR_COUNT = 2
 
 
+class SnapshotReader(Reader, Protocol):
+    def begin_snapshot(self) -> int:
+        """Make all queries until `end_snapshot` read one state. Equal results mean equal states."""
+
+    def end_snapshot(self) -> None:
+        """It does not block."""
+
+    def get_wal_bytes(self) -> int:
+        """Return the size of the write-ahead log, if a snapshot keeps it from restarting."""
+
+
 class Snapshot:
     """Any thread may call `execute_query` and `interrupt`. A canceled query can outlast `is_closed`."""
 
-    def __init__(self, service: DataService, reader: "SqliteReader") -> None:
+    def __init__(self, service: DataService, reader: SnapshotReader) -> None:
         self.reader = reader
         self.rules_version = service.rules_version
         self.is_closed = False
@@ -72,24 +78,25 @@ class Snapshot:
 class SnapshotPool:
     """Call every method on the event loop."""
 
-    def __init__(self, service: DataService) -> None:
+    def __init__(self, service: DataService, max_snapshot_count: int) -> None:
         self._service = service
+        self._max_snapshot_count = max_snapshot_count
         self._snapshots: set[Snapshot] = set()
-        self._idle_readers: list[SqliteReader] = []
+        self._idle_readers: list[SnapshotReader] = []
         self._rules_version = service.rules_version
         self._is_wal_large = self._is_closed = False
         self._timer: asyncio.TimerHandle | None = None
 
     def open_snapshot(self) -> Snapshot:
         """Its first query determines the state that it reads. Raise `RefusalError` if too many are open."""
-        max_count = min(MAX_SNAPSHOT_COUNT, get_descriptor_share() // _READER_DESCRIPTOR_COUNT)
+        max_count = min(self._max_snapshot_count, get_descriptor_share() // _READER_DESCRIPTOR_COUNT)
         if len(self._snapshots) >= max_count:
             message = f"too many read-only transactions are open: max_snapshot_count={max_count}"
             raise RefusalError(Refusal(Status.OVERLOADED, "too_many_queries", message, self._service.name))
         if self._rules_version != self._service.rules_version:
             self._close_idle_readers()
         reader = self._idle_readers.pop() if self._idle_readers else self._service.open_reader()
-        snapshot = Snapshot(self._service, cast("SqliteReader", reader))
+        snapshot = Snapshot(self._service, cast(SnapshotReader, reader))
         self._snapshots.add(snapshot)
         self._start_timer()
         return snapshot
@@ -136,8 +143,6 @@ class SnapshotPool:
         if not self._snapshots:
             return
         self._start_timer()
-        with suppress(FileNotFoundError):
-            wal_filename = next(iter(self._snapshots)).reader.wal_filename
-            self._is_wal_large = os.path.getsize(wal_filename) > MAX_WAL_BYTES
+        self._is_wal_large = next(iter(self._snapshots)).reader.get_wal_bytes() > MAX_WAL_BYTES
         for snapshot in list(self._snapshots):
             self.check_snapshot(snapshot)

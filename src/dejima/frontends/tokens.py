@@ -3,6 +3,8 @@
 from collections.abc import Iterable
 from hmac import compare_digest
 
+USER_NAME = "dejima"
+"""The user of a SQL client whose password is a token."""
 NO_ACCESS = 0
 READ_ACCESS = 1
 WRITE_ACCESS = 2

@@ -13,7 +13,8 @@ LAST_ROWID_PARAMETER = "dejima_last_insert_rowid"
 CHANGES_PARAMETER = "dejima_changes"
 """The parameters with which a connection to the SQL port continues these two SQLite functions."""
 SHORT_LIMIT_PARAMETER = "dejima_short_time_limit"
-"""On SQLite, a statement with this parameter gets `statement_timeout` before it delays other writes much."""
+"""A query with this parameter gets `statement_timeout` before it delays other writes much."""
+SHORT_LIMIT_SECONDS = 0.02
 _ORIGINAL_PARAMETER = "dejima_original_statement"
 
 
@@ -63,7 +64,9 @@ class StatementResult(Struct, omit_defaults=True, gc=False):
     column_types: list[str | None] = []
     """The name of each column's type, where the database declares one."""
     last_insert_rowid: int | None = None
-    """On SQLite, the new value of `last_insert_rowid()` if the statement changed it."""
+    """The new value of `last_insert_rowid()` if the statement changed it, or MySQL's insert id."""
+    native_metadata: bytes = b""
+    """What else a client of the database's own protocol needs. The back end defines the encoding."""
 
 
 class Refusal(Struct, frozen=True, omit_defaults=True, gc=False):

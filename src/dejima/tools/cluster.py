@@ -8,6 +8,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from dejima.backends.connect import select_system
 from dejima.config.document import suggest_name
 from dejima.config.launch import Launch, PeerLaunch
 from dejima.config.model import Alliance
@@ -169,6 +170,8 @@ def _write_launches(directory: Path, alliance: Alliance, plan: Plan, names: list
         elif isinstance(launch, PeerLaunch):
             manifest.peers[name].database_url = factory.operator_urls.get(name, launch.database_url)
             manifest.peers[name].mirror = launch.mirror
+            scheme = select_system(launch.database_url, launch.peer.file).sql_url_scheme
+            manifest.peers[name].sql_url = f"{scheme}:{manifest.peers[name].sql_url.partition(':')[2]}"
     _write_manifest(run_directory, manifest)
     return manifest
 

@@ -1,14 +1,23 @@
 """Trial transactions on the writer's connection."""
 
+import re
 from collections.abc import Iterator, Sequence
 from contextlib import closing
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import chain
 from typing import Any
+
+from msgspec import msgpack
 
 from dejima.backends.mysql.catalog import MemberSchema
 from dejima.backends.mysql.connection import Connection, ReplyTooLargeError, RequestTimeoutError, Result
 from dejima.backends.mysql.errors import ServerError, translate_error
+from dejima.backends.mysql.native_results import (
+    NATIVE_MODE_PARAMETER,
+    NativeMetadata,
+    apply_client_modes,
+    build_query_result,
+)
 from dejima.backends.mysql.own_tables import CAPTURE_TABLE
 from dejima.backends.mysql.reader import MysqlReader
 from dejima.backends.mysql.replay import BEGIN_REPLAY_SQL, END_REPLAY_SQL, ReplayError, execute_checked
@@ -26,7 +35,7 @@ from dejima.engine.origin import find_origin_readers
 from dejima.engine.refusals import TRANSACTION_TOO_LARGE, StepError
 from dejima.errors import StorageError
 from dejima.model.changes import Row
-from dejima.model.transactions import StatementResult, Status
+from dejima.model.transactions import SHORT_LIMIT_PARAMETER, SHORT_LIMIT_SECONDS, StatementResult, Status
 from dejima.rules.views.inspection import ViewInspector
 from dejima.sql.catalog import Catalog
 from dejima.sql.errors import StatementError
@@ -35,10 +44,15 @@ from dejima.sql.text import quote_text
 _STATEMENT_OVERHEAD_BYTES = 1 << 18
 """Bounds what the replay of a row needs besides its values, and what a request adds to a statement."""
 _CAPTURE_PAGE_ROW_COUNT = 2000
+_INSERT_ID_PATTERN = re.compile(r"(?i)\A\s*(insert|replace)|last_insert_id")
 
 
 def _build_schema_error(detail: str) -> StepError:
     return StepError("schema_changed", "the database schema has changed", detail, Status.UNAVAILABLE)
+
+
+def _encode_write_metadata(changes: Sequence[ViewWrite], generated_id: int) -> bytes:
+    return msgpack.encode(NativeMetadata([], sum(old == new for old, new in changes), generated_id))
 
 
 class MysqlBackend:
@@ -75,6 +89,8 @@ class MysqlBackend:
         self._pending_commands: list[str] = []
         self._capture_id = 0
         """That of the last row that was read from `CAPTURE_TABLE`."""
+        self._generated_id = 0
+        """The `LAST_INSERT_ID()` that the last write of the MySQL port has set."""
         self._has_transaction = False
         self._failure: StepError | None = None
         """Why the transaction is lost. Each later statement of the trial raises it."""
@@ -190,8 +206,18 @@ class MysqlBackend:
             self._failure = refusal
         return refusal
 
-    def _execute_request(self, statements: list[str], *, is_client_sql: bool) -> list[Result]:
-        """Return the results of `statements`, which follow the pending commands in one round trip."""
+    def _execute_request(
+        self,
+        statements: list[str],
+        *,
+        is_client_sql: bool,
+        is_native: bool = False,
+        has_short_limit: bool = False,
+    ) -> list[Result]:
+        """Return the results of `statements`, which follow the pending commands in one round trip.
+
+        With `is_native`, the rows of the first stay encoded.
+        """
         if (
             len(statements[0]) > self._max_value_bytes // 4
             and len(statements[0].encode()) > self._max_value_bytes
@@ -200,13 +226,15 @@ class MysqlBackend:
         commands = self._take_pending_commands() + [END_REPLAY_SQL] * self.store.is_replaying
         sql = ";".join(commands + statements)
         max_bytes = 2 * max(self._budget.max_bytes, refusals.MAX_RESULT_BYTES)  # Images are hexadecimal.
+        timeout_seconds = SHORT_LIMIT_SECONDS if has_short_limit else refusals.STATEMENT_TIMEOUT_SECONDS
         try:
-            results = self.store.connection.execute(sql, refusals.STATEMENT_TIMEOUT_SECONDS, max_bytes)
+            native_index = len(commands) if is_native else None
+            results = self.store.connection.execute(sql, timeout_seconds, max_bytes, native_index)
         except RequestTimeoutError:
             self._failure = StepError(
                 "database_busy", "an earlier statement timed out", status=Status.UNAVAILABLE
             )
-            message = f"a statement exceeds the time limit of {refusals.STATEMENT_TIMEOUT_SECONDS:g} seconds"
+            message = f"a statement exceeds the time limit of {timeout_seconds:g} seconds"
             raise StepError("statement_timeout", message, status=Status.INVALID) from None
         except ReplyTooLargeError:
             raise (
@@ -223,11 +251,28 @@ class MysqlBackend:
 
     def _run_statement(self, statement: PreparedStatement, parameters: Any, *, is_client_sql: bool) -> Result:
         sql = statement.bind_parameters(parameters, self._origin)
+        is_query = is_client_sql and not (statement.target or statement.shared_event)
+        is_native = is_client_sql and NATIVE_MODE_PARAMETER in parameters
+        execute = partial(
+            self._execute_request, is_client_sql=is_client_sql, is_native=is_native and is_query
+        )
         if statement.target is None and not statement.calls_functions:
-            return self._execute_request([sql], is_client_sql=is_client_sql)[0]
+            # A reader would not see the rows that an earlier function has written.
+            has_short_limit = is_query and SHORT_LIMIT_PARAMETER in parameters and not self.operations
+            return execute([sql], has_short_limit=has_short_limit)[0]
         self._queue_savepoints()
-        start = len(self.operations)
-        result, page = self._execute_request([sql, self._build_capture_query()], is_client_sql=is_client_sql)
+        start, statements = len(self.operations), [sql, self._build_capture_query()]
+        if is_native and statement.target:
+            statements[0] = apply_client_modes(
+                sql, str(parameters[NATIVE_MODE_PARAMETER]), self._schema.is_mariadb
+            )
+            if _INSERT_ID_PATTERN.search(
+                sql
+            ):  # Unlike the function, the insert id also reports explicit keys.
+                self._pending_commands.append("DO LAST_INSERT_ID(0)")
+                statements.append("SELECT LAST_INSERT_ID()")
+        result, page, *id_results = execute(statements)
+        self._generated_id = int(id_results[0].rows[0][0]) if id_results else 0
         while self._add_operations(page.rows):
             [page] = self._execute_request([self._build_capture_query()], is_client_sql=False)
         written_tables = (table for table, _, _ in self.operations[start:])
@@ -269,20 +314,25 @@ class MysqlBackend:
     ) -> tuple[StatementResult, list[ViewWrite]]:
         start = len(self.operations)
         result = self._run_statement(statement, parameters, is_client_sql=True)
+        is_native = NATIVE_MODE_PARAMETER in parameters
         if statement.shared_event:
             if len(result.rows) > self._row_limit:
                 raise refusals.build_row_limit_error(self._max_changed_rows)
             self._budget.add_rows(result.rows)
             writes = list_view_writes(statement.shared_event, result.rows)
-            return statement.build_write_result((new or old for old, new in writes), len(writes)), writes
+            write_result = statement.build_write_result((new or old for old, new in writes), len(writes))
+            write_result.native_metadata = _encode_write_metadata(writes, 0) if is_native else b""
+            return write_result, writes
         if statement.target is None:
-            rows = refusals.collect_result_rows(result.rows)
-            return StatementResult(result.list_names(), rows, len(rows), result.list_type_names()), []
+            return build_query_result(result, is_native=is_native), []
         # No trigger can write the table of the statement that fires it. REPLACE also deletes rows.
         changes = [(old, new) for table, old, new in self.operations[start:] if table == statement.target]
         images = [new for _, new in changes if new] or [old for old, _ in changes if old]
         write_result = statement.build_write_result(images, result.row_count)
         write_result.last_insert_rowid = result.insert_id or None
+        write_result.native_metadata = (
+            _encode_write_metadata(changes, self._generated_id) if is_native else b""
+        )
         return write_result, []
 
     def run_deferred_triggers(self) -> None:

@@ -7,9 +7,10 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, suppress
 from functools import cache, partial
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import pymysql
+from pymysql.connections import MAX_PACKET_LEN, MySQLResult
 from pymysql.constants import CLIENT, COMMAND, FIELD_TYPE
 
 from dejima.backends.mysql.errors import QUERY_INTERRUPTED, ServerError
@@ -26,6 +27,7 @@ _CANCELLATION_POLL_SECONDS = 0.05
 _RECEIVE_BYTES = 1 << 16
 _READ_OVERHEAD_BYTES = 16
 _BINARY_CHARACTER_SET = 63
+_EOF_MARKER = 0xFE
 _DISCONNECTION_ERRORS = (1053, 1152, 1153, 1927, 4031)
 _KEEPALIVE_OPTIONS = {socket.TCP_KEEPIDLE: 5, socket.TCP_KEEPINTVL: 2, socket.TCP_KEEPCNT: 3}
 _INTEGER_TYPES = (FIELD_TYPE.TINY, FIELD_TYPE.SHORT, FIELD_TYPE.INT24, FIELD_TYPE.LONG, FIELD_TYPE.YEAR)
@@ -74,6 +76,19 @@ class Result(NamedTuple):
         ]
 
 
+class _NativeResult(MySQLResult):
+    """Each row is one value: the payload of its packet."""
+
+    def _read_rowdata_packet(self) -> None:
+        driver, rows = cast("_Driver", self.connection), list[Row]()
+        while True:
+            driver.take_buffered_rows(rows)
+            if self._check_packet_is_eof(packet := driver._read_packet()):  # type: ignore[attr-defined]
+                break
+            rows.append((packet.get_all_data(),))
+        self.affected_rows, self.rows = len(rows), tuple(rows)
+
+
 class _Driver(pymysql.Connection):
     """Replaces PyMySQL's blocking I/O after the login."""
 
@@ -81,10 +96,30 @@ class _Driver(pymysql.Connection):
     _result: Any
     _execute_command: Callable[[int, str], None]
     _read_query_result: Callable[..., int]
+    _read_packet: Callable[..., Any]
+    _next_seq_id: int
     wait: Callable[[int, bool], None] | None = None
     """Takes the socket's descriptor, and whether a write is blocked."""
     remaining_bytes = math.inf
     buffer, offset = b"", 0
+
+    def read_native_result(self) -> int:
+        """Like `_read_query_result`, with a `_NativeResult`."""
+        self._result = _NativeResult(self)
+        self._result.read()
+        return int(self._result.affected_rows)
+
+    def take_buffered_rows(self, rows: list[Row]) -> None:
+        """Append the complete packets in the buffer to `rows`, up to one that may end the result."""
+        buffer, offset, old_count = self.buffer, self.offset, len(rows)
+        while (start := offset + 4) < len(buffer) and buffer[start] < _EOF_MARKER:
+            end = start + int.from_bytes(buffer[offset : offset + 3], "little")
+            if end > len(buffer) or end - start == MAX_PACKET_LEN:
+                break
+            rows.append((buffer[start:end],))
+            offset = end
+        self.remaining_bytes -= offset - self.offset + 2 * _READ_OVERHEAD_BYTES * (len(rows) - old_count)
+        self.offset, self._next_seq_id = offset, (self._next_seq_id + len(rows) - old_count) % 256
 
     def _read_bytes(self, byte_count: int) -> bytes:
         if self.wait is None:
@@ -161,7 +196,8 @@ class Connection:
         self._driver._sock.setblocking(False)
         self._driver.wait = self._wait_for_socket
         self.url = url
-        self.is_mariadb = "MariaDB" in self._driver.get_server_info()
+        self.greeting_version: str = self._driver.get_server_info()
+        self.is_mariadb = "MariaDB" in self.greeting_version
         self.is_canceled = False
         """Another thread may set it, to stop a request that has a timeout."""
         self.send_time = 0.0
@@ -187,15 +223,25 @@ class Connection:
         self._driver._force_close()  # type: ignore[attr-defined]
 
     def execute(
-        self, sql: str, timeout_seconds: float = math.inf, max_bytes: float = math.inf
+        self,
+        sql: str,
+        timeout_seconds: float = math.inf,
+        max_bytes: float = math.inf,
+        native_index: int | None = None,
     ) -> list[Result]:
-        """Run the statements of `sql` in one round trip, up to the first failure."""
-        driver, results = self._driver, []
+        """Run the statements of `sql` in one round trip, up to the first failure.
+
+        Each row of the statement at `native_index` is one value: the payload of its packet.
+        """
+        driver, results = self._driver, list[Result]()
         try:
             self._send_request(sql, timeout_seconds)
             driver.remaining_bytes = max_bytes
             while True:
-                row_count, result = driver._read_query_result(), driver._result
+                read_result = (
+                    driver.read_native_result if len(results) == native_index else driver._read_query_result
+                )
+                row_count, result = read_result(), driver._result
                 fields = result.fields if result.field_count else ()
                 results.append(Result(result.rows or (), row_count, result.insert_id or 0, fields))
                 if not result.has_next:

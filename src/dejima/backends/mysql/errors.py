@@ -38,7 +38,7 @@ class ServerError(StorageError):
         self.number, self.message, self.sqlstate = number, message, sqlstate
 
     def __str__(self) -> str:
-        return f"{self.message} (error {self.number})"
+        return f"{self.message} (error {self.number}, SQLSTATE {self.sqlstate})"
 
 
 def translate_error(error: StorageError, *, is_client_sql: bool) -> StepError:

@@ -1,12 +1,13 @@
 """Queries and the change feed, on a read-only connection."""
 
-import math
 from collections.abc import Callable, Iterator, Sequence
 from functools import lru_cache, partial
 from typing import Any, TypeVar
 
-from dejima.backends.mysql.connection import Connection, ReplyTooLargeError, RequestTimeoutError
+from dejima.backends.mysql import native_results
+from dejima.backends.mysql.connection import Connection, ReplyTooLargeError, RequestTimeoutError, Result
 from dejima.backends.mysql.errors import translate_error
+from dejima.backends.mysql.native_results import METADATA_PATTERN, NATIVE_MODE_PARAMETER, ServerProfile
 from dejima.backends.mysql.own_tables import (
     COMMITS_TABLE,
     RECEIPTS_TABLE,
@@ -34,7 +35,7 @@ _Result = TypeVar("_Result")
 
 
 class MysqlReader:
-    """Implements `Reader`. It connects at its first use, and again after the server has restarted."""
+    """Implements `SnapshotReader`. It connects at its first use, and again after the server has restarted."""
 
     def __init__(
         self, url: str, peer: str, catalog: Catalog, compiler: StatementCompiler, min_position: int
@@ -44,13 +45,17 @@ class MysqlReader:
         """With these, another process can open an equal reader."""
         self._url, self._peer, self._catalog, self._compiler, self._min_position = self.arguments
         self._connection: Connection | None = None
-        self._is_canceled = False
+        self._is_canceled = self._has_snapshot = False
+        self._snapshot_count = 0
         self._lift_literals = LiteralLifter(catalog).lift_literals
         self._get_statement = lru_cache(256)(self._compile_statement)
         self._feed = FeedPager(lambda name: read_metadata(self._connect(), name), catalog.tables.values())
 
     def _connect(self) -> Connection:
         if self._connection is None or self._connection.is_closed:
+            if self._has_snapshot:
+                message = "the transaction's snapshot was lost with its connection to the database"
+                raise StepError("conflict", message, status=Status.OVERLOADED)
             connection = Connection(self._url)
             connection.execute("SET SESSION TRANSACTION READ ONLY")
             if (position := read_position(connection)) < self._min_position:
@@ -83,7 +88,7 @@ class MysqlReader:
         self._is_canceled = False
         return self._run_request(partial(self._execute_query, statement, timeout_seconds))
 
-    def _execute_query(self, statement: Statement, timeout_seconds: float) -> StatementResult:
+    def _bind_query(self, statement: Statement) -> str:
         text, literals = self._lift_literals(statement.sql)
         prepared, parameters = self._get_statement(text), statement.parameters | literals
         if prepared.target or prepared.shared_event:
@@ -91,17 +96,63 @@ class MysqlReader:
         for key in prepared.keys:
             if key is not None and key not in parameters:
                 raise StatementError("missing_parameter", f"parameter :{key} has no value")
-        sql, connection = prepared.bind_parameters(parameters, self._peer), self._connect()
+        return prepared.bind_parameters(parameters, self._peer)
+
+    def _execute_query(self, statement: Statement, timeout_seconds: float) -> StatementResult:
+        client_modes = statement.parameters.get(NATIVE_MODE_PARAMETER)
+        is_native = client_modes is not None
+        is_metadata = is_native and METADATA_PATTERN.match(statement.sql)
+        sql, connection = statement.sql if is_metadata else self._bind_query(statement), self._connect()
         connection.is_canceled = self._is_canceled
         try:
-            [result] = connection.execute(sql, timeout_seconds, refusals.MAX_RESULT_BYTES)
+            if is_metadata:
+                result = native_results.execute_metadata_statement(
+                    connection, sql, str(client_modes), timeout_seconds
+                )
+            else:
+                [result] = connection.execute(
+                    sql, timeout_seconds, refusals.MAX_RESULT_BYTES, 0 if is_native else None
+                )
         except RequestTimeoutError:
             if self._is_canceled:
                 raise StepError("query_canceled", "the query was canceled", status=Status.INVALID) from None
             message = f"the query exceeds timeout_seconds={timeout_seconds:g}"
             raise StepError("query_timeout", message, status=Status.INVALID) from None
-        rows = refusals.collect_result_rows(result.rows)
-        return StatementResult(result.list_names(), rows, len(rows), result.list_type_names())
+        return native_results.build_query_result(result, is_native=is_native)
+
+    def begin_snapshot(self) -> int:
+        if not self._has_snapshot:
+            self._run_request(lambda: self._connect().execute("START TRANSACTION WITH CONSISTENT SNAPSHOT"))
+            self._has_snapshot, self._snapshot_count = True, self._snapshot_count + 1
+        return self._snapshot_count
+
+    def end_snapshot(self) -> None:
+        if self._has_snapshot and self._connection is not None:
+            self._connection.send_rollback()
+        self._has_snapshot = False
+
+    def get_wal_bytes(self) -> int:
+        """A snapshot does not make the server's log grow."""
+        return 0
+
+    def read_server_profile(self) -> ServerProfile:
+        return self._run_request(lambda: native_results.read_server_profile(self._connect()))
+
+    def define_columns(self, sql: str) -> list[bytes]:
+        """Return the server's definition of each result column of the query `sql`."""
+        result = self._run_request(lambda: self._run_without_rows(self._get_statement(sql)))
+        return native_results.list_column_definitions(result)
+
+    def _run_without_rows(self, query: PreparedStatement) -> Result:
+        sql = f"({'0'.join(query.texts)}) LIMIT 0"
+        try:
+            return self._connect().execute(
+                sql, refusals.STATEMENT_TIMEOUT_SECONDS, refusals.MAX_RESULT_BYTES
+            )[0]
+        except RequestTimeoutError:
+            raise StepError(
+                "query_timeout", "describing the query takes too long", status=Status.INVALID
+            ) from None
 
     def describe_statement(self, sql: str) -> StatementResult:
         return self._run_request(partial(self._describe_statement, sql))
@@ -110,7 +161,7 @@ class MysqlReader:
         prepared = self._get_statement(sql)
         if prepared.target or prepared.shared_event:
             return prepared.build_write_result((), 0)
-        [result] = self._connect().execute(f"({'0'.join(prepared.texts)}) LIMIT 0", math.inf)
+        result = self._run_without_rows(prepared)
         return StatementResult(result.list_names(), [], 0, result.list_type_names())
 
     def read_changes(

@@ -26,7 +26,8 @@ def _check_driver(config: PeerConfig) -> None:
 class MysqlSystem(DatabaseSystem):
     url_prefixes = (MYSQL_PREFIX,)
     is_embedded = False
-    has_sql_port = False
+    sql_url_scheme = "mysql"
+    max_snapshot_count = 64  # Each has a connection, and a server allows 151 by default.
 
     def load_dialect(self) -> Dialect:
         from dejima.backends.mysql.dialect import MYSQL_DIALECT

@@ -24,6 +24,7 @@ if TYPE_CHECKING:
 class PostgresqlSystem(DatabaseSystem):
     url_prefixes = ("postgresql://", "postgres://")
     is_embedded = False
+    sql_url_scheme = "postgresql"
     has_parallel_queries = True  # One that starts while another has all workers stays on one core.
     has_session_relay = True
 

@@ -43,13 +43,12 @@ from dejima.engine.refusals import (
     collect_result_rows,
 )
 from dejima.model.changes import Row
-from dejima.model.transactions import SHORT_LIMIT_PARAMETER, StatementResult, Status
+from dejima.model.transactions import SHORT_LIMIT_PARAMETER, SHORT_LIMIT_SECONDS, StatementResult, Status
 from dejima.rules.views.inspection import ViewInspector
 from dejima.sql.catalog import Catalog
 from dejima.sql.tokens import fold_name
 
 _PROGRESS_INTERVAL_INSTRUCTIONS = 2000
-_SHORT_TIME_LIMIT_SECONDS = 0.02
 _MAX_INLINE_PARAMETER_COUNT = 5000
 """SQLite compiles named parameters in quadratic time, and calls no progress handler meanwhile."""
 _CAPTURE_ALLOWANCE_SECONDS = 20e-6
@@ -304,7 +303,7 @@ class SqliteBackend:
         self, statement: str, parameters: Any, is_client_sql: bool = False, is_batch: bool = False
     ) -> list[Row]:
         has_short_limit = is_client_sql and SHORT_LIMIT_PARAMETER in parameters
-        self._deadline = time.monotonic() + _SHORT_TIME_LIMIT_SECONDS if has_short_limit else 0.0
+        self._deadline = time.monotonic() + SHORT_LIMIT_SECONDS if has_short_limit else 0.0
         try:
             parameters = order_parameters(statement, parameters)
             cursor = (self._cursor.executemany if is_batch else self._cursor.execute)(statement, parameters)

@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -81,7 +82,7 @@ class SqliteReader:
         self._timestamp_formats: dict[tuple[str, str], TimestampFormat] = {}
         self._text_formats: dict[ColumnName, Formats] = {}
         self._schema_version = self._connection.pragma("schema_version")
-        self.wal_filename = self._connection.filename_wal
+        self._wal_filename = self._connection.filename_wal
         self._snapshot_cursor: apsw.Cursor | None = None
 
     def begin_snapshot(self) -> int:
@@ -100,6 +101,12 @@ class SqliteReader:
         cursor, self._snapshot_cursor = self._snapshot_cursor, None
         if cursor is not None:
             cursor.close(True)
+
+    def get_wal_bytes(self) -> int:
+        try:
+            return os.path.getsize(self._wal_filename)
+        except FileNotFoundError:
+            return 0
 
     def _refresh_schema(self) -> bool:
         """Return whether the schema has changed since the last call. The cached statements then expire."""

@@ -30,6 +30,7 @@ def _get_file(url: str) -> Path:
 class SqliteSystem(DatabaseSystem):
     url_prefixes = (SQLITE_PREFIX,)
     is_embedded = True
+    sql_url_scheme = "postgresql"
 
     def load_dialect(self) -> Dialect:
         from dejima.backends.sqlite.dialect import SQLITE_DIALECT

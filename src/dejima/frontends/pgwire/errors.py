@@ -61,6 +61,8 @@ class SqlError(DejimaError):
     """Fails the current transaction. The connection stays usable."""
 
     severity = "ERROR"
+    refusal: Refusal | None = None
+    """The cause, if the error comes from `convert_refusal`."""
 
     def __init__(self, sqlstate: str, message: str, detail: str = "") -> None:
         super().__init__(message)
@@ -95,7 +97,9 @@ def convert_refusal(refusal: Refusal) -> SqlError:
     if isinstance(refusal, TakeoverRefusal):
         sqlstate = SERIALIZATION_FAILURE
     detail = f"status={refusal.status} code={refusal.code} peer={refusal.peer}"
-    return SqlError(sqlstate, format_refusal(refusal), detail)
+    error = SqlError(sqlstate, format_refusal(refusal), detail)
+    error.refusal = refusal
+    return error
 
 
 def create_pending_error(outcome: Outcome) -> SqlError:

@@ -14,12 +14,11 @@ from dejima.frontends.pgwire import errors, scram
 from dejima.frontends.pgwire.connection import SqlConnection
 from dejima.frontends.pgwire.errors import FatalError
 from dejima.frontends.pgwire.messages import STARTUP_DECODERS
+from dejima.frontends.sessions.settings import Settings
+from dejima.frontends.sessions.transaction import TransactionManager
 from dejima.frontends.sqlite_sessions.backend import Backend
-from dejima.frontends.sqlite_sessions.commands import USER_NAME
-from dejima.frontends.sqlite_sessions.settings import Settings
 from dejima.frontends.sqlite_sessions.statements import StatementCache
-from dejima.frontends.sqlite_sessions.transaction import TransactionManager
-from dejima.frontends.tokens import WRITE_ACCESS
+from dejima.frontends.tokens import USER_NAME, WRITE_ACCESS
 from dejima.sql.scram import Credentials
 
 PROTOCOL_VERSION = 3 << 16
@@ -47,8 +46,6 @@ class SqlServer:
             return
         await self._relay_context.service.wait_until_current()
         credentials = await self._authenticate_client(connection, startup)
-        if not self._context.system.has_sql_port:
-            raise FatalError(errors.FEATURE_NOT_SUPPORTED, "this member's database has no SQL port; use HTTP")
         if not self._context.system.has_session_relay:
             await self._emulate_session(connection, _get_startup_settings(startup.params))
         else:

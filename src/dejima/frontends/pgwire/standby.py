@@ -9,7 +9,7 @@ from dejima.frontends.context import DataContext
 from dejima.frontends.pgwire.connection import SqlConnection
 from dejima.frontends.pgwire.errors import FatalError, convert_refusal
 from dejima.frontends.pgwire.server import SqlServer
-from dejima.frontends.sqlite_sessions.settings import Settings
+from dejima.frontends.sessions.settings import Settings
 from dejima.model.transactions import Refusal
 
 _STANDBY_PARAMETERS = ("in_hot_standby", "default_transaction_read_only")

@@ -11,6 +11,7 @@ from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.analysis import analyze_text
 from dejima.frontends.pgwire.connection import SqlConnection
 from dejima.frontends.pgwire.errors import FatalError, SqlError, check_limit
+from dejima.frontends.sessions.transaction import TransactionManager
 from dejima.frontends.sqlite_sessions.commands import Command
 from dejima.frontends.sqlite_sessions.copy_in import receive_copy
 from dejima.frontends.sqlite_sessions.output import OutputQueue
@@ -21,7 +22,6 @@ from dejima.frontends.sqlite_sessions.statements import (
     encode_row_description,
 )
 from dejima.frontends.sqlite_sessions.syntax import split_statements, unquote_name
-from dejima.frontends.sqlite_sessions.transaction import TransactionManager
 from dejima.model.transactions import StatementResult
 from dejima.sql.templates import MAX_SQL_LENGTH
 

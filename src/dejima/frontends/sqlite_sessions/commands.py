@@ -7,13 +7,14 @@ from typing import Any, NamedTuple
 from pygwire.constants import TransactionStatus
 
 from dejima.frontends.pgwire import errors
-from dejima.frontends.pgwire.errors import SqlError, convert_refusal
-from dejima.frontends.sqlite_sessions.settings import (
+from dejima.frontends.pgwire.errors import SqlError
+from dejima.frontends.sessions.settings import (
     ISOLATION_LEVEL,
     PARAMETERS,
     SERVER_VERSION,
     TRANSACTION_MODES,
 )
+from dejima.frontends.sessions.transaction import TransactionManager
 from dejima.frontends.sqlite_sessions.syntax import (
     ESCAPE_STRING,
     NAME,
@@ -22,10 +23,9 @@ from dejima.frontends.sqlite_sessions.syntax import (
     unquote_name,
     unquote_string,
 )
-from dejima.frontends.sqlite_sessions.transaction import TransactionManager
+from dejima.frontends.tokens import USER_NAME
 
 MAX_COMMAND_LENGTH = 8192
-USER_NAME = "dejima"
 
 LITERAL = f"(?:{ESCAPE_STRING}|{STRING})"
 ARGUMENT = rf"\s*+({LITERAL}|\$[1-9])(?:::(?:text|varchar))?\s*+"
@@ -203,11 +203,7 @@ async def _show_parameter(transactions: TransactionManager, name: str) -> str:
 
 @_register_command(rf"SELECT dejima_outcome\({ARGUMENT}\)", "SELECT", "dejima_outcome")
 async def _get_outcome(transactions: TransactionManager, idempotency_key: str) -> str | None:
-    context = transactions.context
-    if not context.service.is_ready():
-        raise convert_refusal(context.queries.not_ready)
-    outcome = await context.service.get_outcome(unquote_string(idempotency_key))
-    return outcome.status.value if outcome else None
+    return await transactions.get_outcome(unquote_string(idempotency_key))
 
 
 @_register_command(f"DEALLOCATE (?:PREPARE )?({NAME})", "DEALLOCATE")

@@ -15,10 +15,10 @@ from dejima.frontends import limits
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.connection import SqlConnection
 from dejima.frontends.pgwire.errors import FatalError, SqlError, check_limit
+from dejima.frontends.sessions.transaction import QueuedStatement, TransactionManager
 from dejima.frontends.sqlite_sessions.binding import TEMPORAL_TYPES, ParameterBinder, create_binder
 from dejima.frontends.sqlite_sessions.copy_formats import CopyStatement, parse_copy_statement, parse_rows
 from dejima.frontends.sqlite_sessions.syntax import get_parameter_name
-from dejima.frontends.sqlite_sessions.transaction import QueuedStatement, TransactionManager
 from dejima.frontends.sqlite_sessions.values import CONVERTED_TYPES, OIDS_BY_NAME, decode_value, get_type_oid
 from dejima.model.transactions import RefusalError, Statement, attach_original
 from dejima.sql.text import quote_name, quote_names

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.connection import SqlConnection
 from dejima.frontends.pgwire.errors import SqlError
-from dejima.frontends.sqlite_sessions.transaction import QueuedStatement, TransactionManager
+from dejima.frontends.sessions.transaction import QueuedStatement, TransactionManager
 
 MESSAGES_PER_WRITE = 128
 """Bounds the time for which encoding a large result occupies the event loop."""

@@ -14,6 +14,7 @@ from dejima.backends.sqlite.arithmetic import ARITHMETIC_REMEDY
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.errors import SqlError
 from dejima.frontends.queries import MAX_INLINE_SQL_LENGTH, QueryExecutor
+from dejima.frontends.sessions.transaction import QueuedStatement, TransactionManager
 from dejima.frontends.sqlite_sessions import syntax, values
 from dejima.frontends.sqlite_sessions.arithmetic import OPERATOR_PATTERN, may_need_rewrite, rewrite_arithmetic
 from dejima.frontends.sqlite_sessions.assignments import (
@@ -31,7 +32,6 @@ from dejima.frontends.sqlite_sessions.inference import (
     find_nested_conditions,
 )
 from dejima.frontends.sqlite_sessions.json_text import rewrite_json_comparisons
-from dejima.frontends.sqlite_sessions.transaction import QueuedStatement, TransactionManager
 from dejima.model.transactions import Refusal, Statement, StatementResult, attach_original
 
 WRITE_TAGS = {

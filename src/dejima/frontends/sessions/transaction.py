@@ -10,21 +10,19 @@ import time
 from collections.abc import Callable
 from functools import partial
 from hashlib import blake2b
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 from msgspec import Struct, msgpack
 from pygwire.constants import TransactionStatus
 
-from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
 from dejima.engine.interface import Reader
 from dejima.frontends import limits
 from dejima.frontends.context import ApiContext
 from dejima.frontends.pgwire import errors
 from dejima.frontends.pgwire.errors import SqlError, check_limit, check_outcome, convert_refusal
 from dejima.frontends.pgwire.tasks import InlineTask
+from dejima.frontends.sessions.settings import TRANSACTION_MODES, Settings, SettingValues
 from dejima.frontends.snapshots import Snapshot
-from dejima.frontends.sqlite_sessions.settings import TRANSACTION_MODES, Settings, SettingValues
-from dejima.frontends.sqlite_sessions.syntax import Translation
 from dejima.model.transactions import (
     CHANGES_PARAMETER,
     LAST_ROWID_PARAMETER,
@@ -48,11 +46,17 @@ MAX_UNLOCKED_READ_COUNT = 100
 T = TypeVar("T")
 
 
+class StatementTraits(Protocol):
+    has_nowait: bool
+    reads_client_state: bool
+    """The statement takes the parameters `LAST_ROWID_PARAMETER` and `CHANGES_PARAMETER`."""
+
+
 class QueuedStatement(Struct):
     statement: Statement
     is_write: bool
     tag: str
-    translation: Translation | None = None
+    translation: StatementTraits | None = None
     result: StatementResult | None = None
     timeout_seconds: float = 0.0
     lock_timeout_seconds: float | None = None
@@ -149,10 +153,10 @@ class TransactionManager:
         self._has_statements = True
         self._has_write |= execution.is_write
         if not self._has_table_read and not self._has_write:
-            self._has_table_read = "from" in split_words(execution.statement.sql, SQLITE_SYNTAX)
+            self._has_table_read = "from" in split_words(execution.statement.sql, self.context.dialect)
         is_writable_block = self.status is not TransactionStatus.IDLE and self._may_write_later()
         self._takes_locks |= execution.is_write or is_writable_block or self._locks_reads()
-        execution.timeout_seconds = self._get_timeout_seconds()
+        execution.timeout_seconds = self.get_timeout_seconds()
         execution.lock_timeout_seconds = self.settings.get_seconds("lock_timeout") or None
         self._queue.append(execution)
 
@@ -227,9 +231,17 @@ class TransactionManager:
         if not self._savepoints:
             self._close_session()
 
-    async def create_savepoint(self, name: str) -> None:
+    def undo_failed_statement(self) -> None:
+        """Handle an error as MySQL does: the block continues. A canceled statement may already have run."""
+        self._queue.clear()
+        if self._session_id is not None:
+            self._service.rollback_session(self._session_id, self._session_statement_count)
+
+    async def create_savepoint(self, name: str, *, replaces_namesake: bool = False) -> None:
         if self.status is TransactionStatus.IDLE:
             raise SqlError(errors.NO_ACTIVE_SQL_TRANSACTION, "SAVEPOINT requires a transaction block")
+        if replaces_namesake:
+            self._savepoints = [each for each in self._savepoints if each.name != name]
         check_limit("savepoint_count", len(self._savepoints) + 1, limits.MAX_STATEMENT_COUNT)
         await self.run_queue()
         self.last_savepoint_number += 1
@@ -292,6 +304,13 @@ class TransactionManager:
         """Return the result of `read`, which runs on a worker thread."""
         return await self.wait_for_reply(lambda reply: self.context.queries.submit_read(read, reply))
 
+    async def get_outcome(self, idempotency_key: str) -> str | None:
+        """Return the status of the transaction with `idempotency_key`, if there is one."""
+        if not self._service.is_ready():
+            raise convert_refusal(self.context.queries.not_ready)
+        outcome = await self._service.get_outcome(idempotency_key)
+        return outcome.status.value if outcome else None
+
     def _is_read_only(self) -> bool:
         return not self._has_write_access or self.settings.get_mode("transaction_read_only") == "on"
 
@@ -317,7 +336,7 @@ class TransactionManager:
             self.status is TransactionStatus.IDLE or self._has_explicit_level
         )
 
-    def _get_timeout_seconds(self) -> float:
+    def get_timeout_seconds(self) -> float:
         return self.settings.get_seconds("statement_timeout") or limits.MAX_TIMEOUT_MS / 1000
 
     def _get_lock_timeout(self, execution: QueuedStatement) -> float | None:

@@ -1,0 +1,1 @@
+"""The SQL port of a MySQL or MariaDB member, which speaks that server's protocol."""
