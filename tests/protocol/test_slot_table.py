@@ -56,3 +56,17 @@ def test_range_in_use_moves_only_with_its_worker():
     assert table.owners[slot] == "first"
     table.set_workers(WORKERS[1:])
     assert set(table.owners) == set(WORKERS[1:])
+
+
+def test_hot_range_stays_while_its_load_pauses():
+    table = SlotTable()
+    table.set_workers("abc")
+    owner = table.owners[SLOT_COUNT]
+
+    for range_load in (20, 0, 0, 0, 0, 0):
+        table.loads[SLOT_COUNT] += range_load * MIN_BUSY_LOAD
+        if not range_load:
+            table.loads[SLOT_COUNT + 3] += 4 * MIN_BUSY_LOAD
+        table.balance_slots()
+        assert table.owners[SLOT_COUNT] is owner
+    assert table.owners[SLOT_COUNT + 3] is not owner

@@ -12,6 +12,8 @@ MIN_BUSY_LOAD = 1000
 """Of one worker in one interval. That is about 50 trials, and fewer vary too much."""
 _MAX_LOAD_RATIO = 1.3
 """Of the busiest worker to the least busy one."""
+_PEAK_DECAY_FACTOR = 0.9
+"""Per interval. A range locks nothing while it awaits a slow member, so its recent load underrates it."""
 
 
 class SlotTable(Generic[Owner]):
@@ -20,6 +22,7 @@ class SlotTable(Generic[Owner]):
         """By slot, or empty while no worker takes new attempts."""
         self.loads = [0] * (SLOT_COUNT + RANGE_SLOT_COUNT)
         """By slot, the number of keys that its trials have locked. `balance_slots` halves it."""
+        self._peak_loads = [0.0] * len(self.loads)
 
     def set_workers(self, workers: Sequence[Owner]) -> None:
         """Assign the slots in turn. A range that is in use stays, because its claims would conflict."""
@@ -35,6 +38,10 @@ class SlotTable(Generic[Owner]):
     def balance_slots(self) -> bool:
         """Call this once per `BALANCE_INTERVAL_SECONDS`. Return whether a slot has moved."""
         previous = self.owners.copy()
+        self._peak_loads = [
+            max(load, peak * _PEAK_DECAY_FACTOR)
+            for load, peak in zip(self.loads, self._peak_loads, strict=True)
+        ]
         while self.owners and self._move_slot():
             pass
         self.loads = [load // 2 for load in self.loads]
@@ -50,6 +57,9 @@ class SlotTable(Generic[Owner]):
         slots = [slot for slot, owner in enumerate(self.owners) if owner is source]
         if sum(slot < SLOT_COUNT for slot in slots) == 1 and not self._add_vote_slot(source):
             del slots[0]
+        if range_slots := [slot for slot in slots if slot >= SLOT_COUNT]:
+            # The busiest range stays. The batches of two workers would block each other in the database.
+            slots.remove(max(range_slots, key=self._peak_loads.__getitem__))
         max_load = (totals[source] - totals[target]) * 2 / 3
         if not (slots := [slot for slot in slots if 0 < self.loads[slot] <= max_load]):
             return False
