@@ -464,3 +464,14 @@ def test_batch_without_locks_does_not_outlast_the_definition_of_its_group():
 
     assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
     check_assignments(scenario, bookings)
+
+
+def test_batch_permits_an_early_seal_only_without_a_backlog():
+    scenario = create_scenario()
+    bookings = book_rides(scenario, range(FIRST_QUEUED_RIDE + 1))
+    check_assignments(scenario, bookings)
+    assert [each.header.may_seal_early for each in list_batch_deltas(scenario, "c")] == [True]
+
+    scenario = create_scenario()
+    check_assignments(scenario, book_rides(scenario, range(90)))
+    assert not list_batch_deltas(scenario, "c")[-1].header.may_seal_early

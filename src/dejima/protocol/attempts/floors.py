@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from dejima.protocol.attempts.coordinator_state import CoordinatorPhase, CoordinatorState
+from dejima.protocol.attempts.participant_state import ParticipantState
 from dejima.protocol.clock import Clock
 from dejima.protocol.links import LinkMonitor
 from dejima.protocol.messages import Floor
@@ -27,6 +28,12 @@ _MIN_VOTE_FRACTION = 0.5
 """Of the usual time until the last vote. Otherwise load would cause more floors, which add load."""
 _SEAL_INTERVAL_SECONDS = 1.0
 """Early seals abort the attempts of one stall per interval on average, so an overloaded peer repeats few."""
+_MAX_SEALED_STEP_COUNT = 8
+"""A range with more unapplied writes has a backlog, and its owner's trials delay its answers."""
+
+
+def _count_transferred_steps(participation: ParticipantState) -> int:
+    return sum(len(each.cascade.transferred_changes) for each in (participation, *participation.predecessors))
 
 
 @dataclass(eq=False)
@@ -56,6 +63,7 @@ class FloorPublisher:
             self._clock.now >= self._seal_permission_time
             and participation.connection_id is None
             and not (participation.needs_prepare or participation.cascade.is_packed)
+            and _count_transferred_steps(participation) <= _MAX_SEALED_STEP_COUNT
         )
         if timed is None or timed.phase is not CoordinatorPhase.COLLECTING or timed.owner:
             self._timed_attempt = attempt
