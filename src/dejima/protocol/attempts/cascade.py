@@ -93,6 +93,7 @@ class Cascade:
         "provisional_inputs",
         "side_effects",
         "size_error",
+        "sole_steps",
         "transferred_changes",
         "wide_group_size",
         "writer_check",
@@ -119,6 +120,8 @@ class Cascade:
 
         They were told in another attempt, so this one sends them to their group again.
         """
+        self.sole_steps: Container[int] = ()
+        """Those whose origin has sent its changes to this peer alone."""
         self.wide_group_size = 0
         """The member count of the largest wide group of its deltas, or 0."""
         self.is_packed = False
@@ -303,6 +306,14 @@ class Cascade:
             for group, changes in result.changes.items():
                 if any((group, index, change) not in self._propagated_changes for change in changes):
                     yield group
+
+    def list_news_groups(self, index: int, result: StepResult) -> list[str]:
+        """Return the groups that lack a change of step `index`, apart from its `transferred_changes`."""
+        origin_group, transferred = self.transferred_changes.get(index, ("", []))
+        groups = self.iterate_untold_groups({index: result})
+        return [
+            each for each in groups if each != origin_group or set(result.changes[each]) - set(transferred)
+        ]
 
     def add_output(self, results: Results, tag: int) -> dict[str, StepChanges]:
         """Return the changes in `results` that their groups have not been told, and record them as sent."""

@@ -85,6 +85,30 @@ class PartialInputFilter:
                 released = released | {index: structs.replace(result, changes=changes)}
         return released, tuple(sorted(completing_peers))
 
+    def release_sole_steps(self, participation: ParticipantState, results: Results) -> Results:
+        """Return `results`, in which a step that no other peer can continue awaits no further input.
+
+        Such a step is quiescent, so the coordinator would answer with `Proceed` (model/sole_receiver.pml).
+        """
+        cascade, released = participation.cascade, results
+        for index, result in results.items():
+            step = {index: result}
+            if type(result) is not Accepted or not may_be_partial(participation, step):
+                continue
+            undeferred = self.remove_withheld(participation, step)[0]
+            immediate = self.remove_deferred(participation, undeferred)[0]
+            groups, undeferred_groups, immediate_groups = (
+                cascade.list_news_groups(index, each[index]) for each in (step, undeferred, immediate)
+            )
+            if immediate_groups == groups:
+                continue
+            if index not in cascade.sole_steps or immediate_groups or undeferred_groups not in ([], groups):
+                break  # The deltas of a later step could carry what this one withholds.
+            released = released | {
+                index: structs.replace(result, awaited_groups=None, completing_groups=None)
+            }
+        return released
+
     def filter_alternative(
         self,
         participation: ParticipantState,

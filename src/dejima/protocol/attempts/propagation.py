@@ -114,6 +114,9 @@ class Propagator:
         """Send the new changes of `results`, except those that a later input may replace."""
         if not (participation.awaited_hints or may_be_partial(participation, results)):
             return self._send_deltas(participation, results)
+        cascade = participation.cascade
+        if cascade.sole_steps and not (cascade.outputs or cascade.pending_deltas or cascade.input_count > 1):
+            results = self._partial_inputs.release_sole_steps(participation, results)
         released = results
         if participation.may_withhold:
             released, execution.awaited_peers = self._partial_inputs.remove_withheld(participation, results)
@@ -122,21 +125,17 @@ class Propagator:
         if participation.may_defer:
             undeferred = released
             released, completing_peers = self._partial_inputs.remove_deferred(participation, undeferred)
-        if released is not results and participation.cascade.transferred_changes:
-            released = _add_transferred_changes(participation.cascade, released, results)
+        if released is not results and cascade.transferred_changes:
+            released = _add_transferred_changes(cascade, released, results)
         self._send_deltas(participation, released)
-        if participation.may_defer and not (
-            released is undeferred or participation.cascade.is_propagated(undeferred)
-        ):
+        if participation.may_defer and not (released is undeferred or cascade.is_propagated(undeferred)):
             execution.completing_peers = completing_peers
-        if released is not results and not participation.cascade.is_propagated(results):
+        if released is not results and not cascade.is_propagated(results):
             execution.vote_type = VoteType.WAITING
             execution.last_withheld_step = max(
-                index for index in results if not participation.cascade.is_propagated({index: results[index]})
+                index for index in results if not cascade.is_propagated({index: results[index]})
             )
-            states = (
-                self._groups.states[each] for each in participation.cascade.iterate_untold_groups(results)
-            )
+            states = (self._groups.states[each] for each in cascade.iterate_untold_groups(results))
             execution.pending_receivers = tuple(sorted({member for each in states for member in each.others}))
 
     def _retract_unjustified(self, participation: ParticipantState, results: Results) -> Evaluation[bool]:

@@ -331,6 +331,7 @@ class RangeQueue(BatchPolicy):
         cascade.transferred_changes = {
             index: (write.delta.group, write.delta.steps[0]) for index, write in steps.items()
         }
+        cascade.sole_steps = {index for index, write in steps.items() if write.delta.is_only_delta}
         for index, write in steps.items():
             if write.delta.key_digests:
                 cascade.key_digests[index] = write.delta.header.coordinator, write.delta.key_digests[0]
