@@ -475,3 +475,23 @@ def test_batch_permits_an_early_seal_only_without_a_backlog():
     scenario = create_scenario()
     check_assignments(scenario, book_rides(scenario, range(90)))
     assert not list_batch_deltas(scenario, "c")[-1].header.may_seal_early
+
+
+def test_claim_takes_a_skipped_vehicle_that_was_returned_before_its_trial_ran():
+    scenario = create_scenario()
+    held_decisions = scenario.hold_messages(Decision, receiver="d")
+    book_rides(scenario, [0])
+    scenario.wait_until(lambda: scenario.select_rows("a", "SELECT id FROM ride"))
+    scenario.submit_transaction("a", SqlAction("DELETE FROM ride"))
+    scenario.wait_until(lambda: not scenario.select_rows("a", "SELECT id FROM ride"))
+    delays = [0.04]
+    scenario.nodes["d"].draw_job_delay = lambda job: (
+        delays.pop() if delays and type(job) is RunTrials else 0.0
+    )
+    [booking] = book_rides(scenario, [1])
+    scenario.wait_until(lambda: not delays)
+    scenario.release_messages(held_decisions)
+
+    assert scenario.wait_for_status(booking) is Status.COMMITTED
+    scenario.heal_and_check()
+    assert get_assignments(scenario) == {0: 1}

@@ -158,6 +158,10 @@ class TrialRunner:
     def has_jobs(self) -> bool:
         return bool(self._job_start_times)
 
+    def get_position(self) -> int:
+        """Return that of the last commit whose apply has released its locks."""
+        return self._history.position
+
     def is_stale(self, owner: LockOwner, trial: Trial, ignored: Iterable[LockSet] = ()) -> bool:
         """Return whether an applied commit may have changed what `trial` read. Call it before locking."""
         return self._history.is_stale(trial.locks, trial.snapshot_position, owner.held_locks, ignored)

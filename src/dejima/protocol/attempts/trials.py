@@ -95,6 +95,7 @@ class AttemptTrials:
         trial: Trial | None
         stored_members = self._absences.get_stored_members() if self._absences.has_table_readers else ()
         skipped_locks = [other.held_locks for other in predecessors] if ranked_range else []
+        position = self._runner.get_position()
         while True:
             cache = self._open_cache(participation, predecessors) if ranked_range else None
             if cache and may_combine:
@@ -143,6 +144,8 @@ class AttemptTrials:
         results = self._steps.collect_results(participation, steps, trial)
         if self._groups.lock_keys:
             trial.locks.update(list_group_locks(self._groups, request.steps, trial))
+        if skipped_locks:  # A commit that follows the predecessors may have returned a skipped row.
+            trial.snapshot_position = min(trial.snapshot_position, position)
         is_stale = self._runner.is_stale(participation, trial, skipped_locks)
         if skipped_locks:
             unapplied = pipeline.list_unapplied(predecessors)
