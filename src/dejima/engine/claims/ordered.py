@@ -5,7 +5,6 @@ of that base, it skips their rows by key (journal/ordered-claims.md).
 """
 
 from collections.abc import Sequence, Set
-from dataclasses import replace
 from functools import cached_property
 from typing import Any
 
@@ -97,19 +96,12 @@ class OrderedClaimRunner:
             return self._backend.fetch_rows(self._prepared, parameters)
         if self._last_filter[0] is not base:
             order = self._plan.order
-            index = order.table.image_indexes[order.column]
             rows = (old for name, old, _ in base if old and name == order.table.name)
-            self._last_filter = (
-                base,
-                bind_filter([(*order.get_row_id(row), row[index]) for row in rows], False),
-            )
+            self._last_filter = base, bind_filter(list(map(order.get_row_id, rows)), False)
         parameters = add_named_parameters(parameters) | self._last_filter[1]
         return self._backend.fetch_rows(self._filtered_statement, parameters)
 
     @cached_property
     def _filtered_statement(self) -> Any:
-        """It skips a row only at the rank of its image in the base."""
-        claim = replace(self._plan.claim, filtered_columns=(self._plan.order.column,))
-        return self._backend.prepare_rule(
-            claim.build_statement(self._sql, self._backend.catalog.dialect, None)
-        )
+        dialect = self._backend.catalog.dialect
+        return self._backend.prepare_rule(self._plan.claim.build_statement(self._sql, dialect, None))

@@ -37,8 +37,6 @@ class Claim:
     """An integer literal or a placeholder."""
     is_written: bool
     """The statement updates or deletes exactly the claimed rows, and no other row of their table."""
-    filtered_columns: tuple[str, ...] = ()
-    """Their values follow each key in `KEYS_PARAMETER`, and a row must have those too."""
     conditions: tuple[str, ...] = ()
     """SQL that the built statements add to the WHERE clause."""
     preference: str = ""
@@ -51,7 +49,7 @@ class Claim:
     def list_key_columns(self) -> list[str]:
         """Return the SQL of the columns whose values `KEYS_PARAMETER` holds."""
         source = quote_name(self.source.alias_or_name)
-        return [f"{source}.{quote_name(name)}" for name in self.identity.columns + self.filtered_columns]
+        return [f"{source}.{quote_name(name)}" for name in self.identity.columns]
 
     def evaluate_limit(self, parameters: Any) -> float | None:
         """Return the most rows that the claim returns, or None if its LIMIT is not a plain count."""
@@ -106,7 +104,7 @@ class Claim:
         where = min(tokens.find_token(sources, "where"), tail)
         columns = self.list_key_columns()
         key = ", ".join(columns)
-        definitions = (self.table.columns[name] for name in self.identity.columns + self.filtered_columns)
+        definitions = (self.table.columns[name] for name in self.identity.columns)
         # An ordered claim has no locking clause, and filters by stored values.
         key_filter = dialect.build_key_filter(
             list(zip(columns, definitions, strict=True)),
