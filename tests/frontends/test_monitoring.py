@@ -1,5 +1,6 @@
 import json
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from openapi_spec_validator import validate
@@ -82,3 +83,13 @@ def test_published_openapi_description_is_valid_and_current(http):
 
     validate(description)
     assert json.loads((Path(__file__).parents[2] / "docs/openapi.json").read_text()) == description
+
+
+@pytest.mark.parametrize(
+    ("query", "expected_probe_count"), [("", 1), ("?probe=true", 1), ("?probe=false", 0)]
+)
+def test_status_request_pings_neighbors_unless_probe_is_false(peer, http, query, expected_probe_count):
+    peer.probe_nodes = AsyncMock()
+
+    assert http.get(f"/v1/status{query}").json()["state"] == "ready"
+    assert peer.probe_nodes.await_count == expected_probe_count

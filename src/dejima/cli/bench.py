@@ -440,10 +440,15 @@ def merge_region_reports(files: RegionReports, json_file: JsonFile = None) -> No
 @app.command("inventory")
 def print_inventory(
     directory: GeneratedDirectory,
-    hosts: Annotated[list[str], Argument(help="Host addresses. Each region gets consecutive ones.")],
+    hosts: Annotated[
+        list[str],
+        Argument(
+            help="Each is ADDRESS, or ADDRESS=SPEED with a relative speed. A region gets consecutive ones."
+        ),
+    ],
     data_directory: Annotated[str | None, Option(help="The `data_directory` of every host.")] = None,
 ) -> None:
-    """Print an inventory for `dejima cluster place` that balances Gimlet's load over equal hosts."""
+    """Print an inventory for `dejima cluster place` that balances Gimlet's load over the hosts."""
     import tomli_w
 
     from dejima.verification.bench.gimlet.inventory import create_inventory

@@ -94,7 +94,9 @@ def _find_busy_neighbors(directory: Path, names: Iterable[str]) -> dict[str, str
         member for group in groups if not set(group.members).isdisjoint(names) for member in group.members
     }
     endpoints = get_cluster_endpoints(manifest)
-    statuses = fetch_statuses({name: endpoints[name] for name in sorted(members & remote_peers)})
+    statuses = fetch_statuses(
+        {name: endpoints[name] for name in sorted(members & remote_peers)}, probes=False
+    )
     reasons = {}
     for name, status in statuses.items():
         if isinstance(status, str):
@@ -127,7 +129,10 @@ def _get_wait_reasons(run_directory: RunDirectory, manifest: Manifest, names: li
 
     pids = check_running(run_directory, names)
     endpoints = {name: endpoint for name, endpoint in get_cluster_endpoints(manifest).items() if name in pids}
-    statuses, entries = fetch_statuses(endpoints), manifest.nodes
+    statuses, entries = fetch_statuses(endpoints, probes=False), manifest.nodes
+    # Pings in every poll would delay the start. One round opens the connections before the first write.
+    ready_peers = [name for name, status in statuses.items() if not _check_peer(name, status)]
+    statuses |= fetch_statuses({name: endpoints[name] for name in ready_peers})
     return {
         name: _check_peer(name, statuses[name]) if name in statuses else _check_ready_file(entries[name], pid)
         for name, pid in pids.items()

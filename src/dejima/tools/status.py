@@ -44,9 +44,11 @@ def get_cluster_endpoints(manifest: Manifest) -> Endpoints:
     }
 
 
-def fetch_statuses(endpoints: Endpoints) -> Statuses:
+def fetch_statuses(endpoints: Endpoints, *, probes: bool = True) -> Statuses:
+    """With `probes`, each peer first pings its neighbors, which takes n * n pings in a group of n."""
+    fetch_status = partial(fetch_body, "/v1/status", PeerStatus, params={"probe": probes})
     with ThreadPoolExecutor(32) as pool:
-        statuses = pool.map(partial(fetch_body, "/v1/status", PeerStatus), endpoints.values())
+        statuses = pool.map(fetch_status, endpoints.values())
         return dict(zip(endpoints, statuses, strict=True))
 
 

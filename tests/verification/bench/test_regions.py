@@ -90,3 +90,18 @@ def test_inventory_places_each_node_once_and_separates_the_witnesses():
     assert max(sum(name.startswith("witness") for name in nodes) for nodes in assignments) == 1
     with pytest.raises(BenchmarkError, match="at least 6 hosts"):
         create_inventory(parameters, hosts[:5], None)
+
+
+def test_inventory_gives_the_busiest_nodes_to_fast_hosts():
+    hosts = ["slow=0.1", "default", "other", "fast=2"]
+    tables = create_inventory(GimletParameters(scale=0.01), hosts, None)["hosts"]
+
+    assert list(tables) == ["slow", "default", "other", "fast"]
+    assert "fleet_1" in tables["fast"]["nodes"]
+    assert not any(name.startswith(("app", "dispatcher", "witness")) for name in tables["slow"]["nodes"])
+
+
+@pytest.mark.parametrize("host", ["c=", "c=0", "c=-1", "c=nan", "c=fast"])
+def test_inventory_refuses_an_invalid_speed(host):
+    with pytest.raises(BenchmarkError, match="must be a positive number"):
+        create_inventory(GimletParameters(scale=0.01), ["a", "b", host], None)

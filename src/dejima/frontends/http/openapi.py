@@ -149,7 +149,12 @@ def _describe_monitoring_paths() -> Json:
     metrics = _describe_text("Prometheus text format.", "text/plain")
     health = {200: {"description": "The peer is ready."}} | _describe_statuses(Status.UNAVAILABLE)
     return {
-        "/v1/status": _describe_path("getStatus", "Get group health and blocked work.", {200: status}),
+        "/v1/status": _describe_path(
+            "getStatus",
+            "Get group health and blocked work. The peer first pings its neighbors, unless probe=false.",
+            {200: status},
+            {"name": "probe", "in": "query", "schema": {"type": "boolean"}},
+        ),
         "/v1/timings": _describe_path("getTimings", "Get the durations of phases.", {200: timings}),
         "/v1/timelines/{transaction_id}": _describe_path(
             "getTimeline",

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Coroutine
 from functools import partial
-from urllib.parse import unquote, unquote_to_bytes
+from urllib.parse import parse_qs, unquote, unquote_to_bytes
 
 from dejima.frontends.console import page as console
 from dejima.frontends.context import ApiContext, decode_idempotency_key
@@ -39,7 +39,7 @@ class PeerRouter(Router):
         self._routes |= {
             b"/health": (b"GET", NO_ACCESS, self._send_health),
             OUTCOME_PREFIX: (b"GET", READ_ACCESS, self._send_stored_outcome),
-            b"/v1/status": (b"GET", READ_ACCESS, partial(self._probe_first, self._send_status)),
+            b"/v1/status": (b"GET", READ_ACCESS, self._handle_status_request),
             b"/v1/timings": (b"GET", READ_ACCESS, self._send_timings),
             TIMELINE_PREFIX: (b"GET", READ_ACCESS, self._send_timeline),
             b"/v1/changes": (b"GET", READ_ACCESS, ChangeFeed(context).open_stream),
@@ -119,6 +119,12 @@ class PeerRouter(Router):
             connection.send_response(OK_HEAD, b'{"status":"ready"}')
         else:
             connection.send_refusal(create_not_primary_refusal(self._service.name))
+
+    def _handle_status_request(self, connection: Responder, request: Request) -> None:
+        query = parse_qs(request.target.partition(b"?")[2].decode("latin-1"))
+        if query.get("probe") == ["false"]:
+            return self._send_status(connection, request)
+        self._probe_first(self._send_status, connection, request)
 
     def _send_status(self, connection: Responder, request: Request) -> None:
         connection.send_response(OK_HEAD, bodies.encode_json(self._service.get_status()))

@@ -85,7 +85,7 @@ class FeedReader:
 
     def record_commits(self, record: Recorder) -> None:
         """Record the feed up to the peer's current position. After `httpx.HTTPError`, call it again."""
-        position = self._http.get("/v1/status").json()["position"]
+        position = self._http.get("/v1/status", params={"probe": False}).json()["position"]
         if position <= self.cursor:
             return
         try:
