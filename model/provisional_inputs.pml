@@ -6,20 +6,21 @@
  *   origin -- flag --> detour -- flag --> relay
  *
  * Safety: the outsider gets the row only if the final flag is set.
- * Progress: the write commits, in the first attempt or with a hint in the second.
+ * Progress: the write commits, in the first attempt or with a hint in the second, unless the detour refuses.
  */
 #include "common.pml"
 
 mtype = { ABSENT, UNSET, SET }; /* A flag, or a delta that carries one. */
-mtype = { IDLE, YES, WAITING, RETRACTED };
+mtype = { IDLE, YES, WAITING, RETRACTED, NO };
 
 mtype second_flag; /* What the detour brings. */
-bool detour_withholds, has_hint, is_committed;
+bool detour_withholds, detour_refuses, has_hint, is_decided;
 bool row_to_relay, flag_to_detour, relay_has_row, is_provisional;
 mtype flag_to_relay, relay_flag, sent_flag, delta_to_receiver, receiver_flag;
 mtype relay_vote, detour_vote, receiver_vote;
 
 #define IS_QUIESCENT (!row_to_relay && !flag_to_detour && flag_to_relay == ABSENT && delta_to_receiver == ABSENT)
+#define HAS_DETOUR_FINISHED (detour_vote == IDLE || detour_vote == YES)
 
 inline start_attempt() {
     row_to_relay = true;
@@ -55,7 +56,7 @@ inline release_detour() {
 active proctype write() {
     atomic {
         if :: second_flag = ABSENT :: second_flag = UNSET :: second_flag = SET fi;
-        if :: detour_withholds = true :: skip fi;
+        if :: detour_withholds = true :: detour_refuses = true :: skip fi;
         start_attempt()
     }
     do
@@ -64,7 +65,11 @@ active proctype write() {
     :: atomic {
         flag_to_detour ->
         flag_to_detour = false;
-        if :: detour_withholds -> detour_vote = WAITING :: else -> release_detour() fi
+        if
+        :: detour_withholds -> detour_vote = WAITING
+        :: detour_refuses -> detour_vote = NO
+        :: else -> release_detour()
+        fi
     }
     :: atomic {
         delta_to_receiver != ABSENT ->
@@ -78,7 +83,7 @@ active proctype write() {
         fi
     }
     :: atomic {
-        IS_QUIESCENT && !is_committed ->
+        IS_QUIESCENT && !is_decided ->
         if
 #ifdef RELEASE_BEFORE_HINTS
         :: relay_vote == RETRACTED && receiver_vote == WAITING -> release_receiver()
@@ -86,12 +91,16 @@ active proctype write() {
 #ifdef RELEASE_DOWNSTREAM_FIRST
         :: detour_vote == WAITING && receiver_vote == WAITING -> release_receiver()
 #endif
+#ifdef RELEASE_AFTER_REFUSAL
+        :: detour_vote == NO && receiver_vote == WAITING -> release_receiver()
+#endif
+        :: detour_vote == NO -> is_decided = true
         :: relay_vote == RETRACTED -> assert(!has_hint); has_hint = true; start_attempt()
         :: relay_vote != RETRACTED && detour_vote == WAITING -> release_detour()
-        :: relay_vote == YES && detour_vote != WAITING && receiver_vote == WAITING -> release_receiver()
-        :: relay_vote == YES && detour_vote != WAITING && receiver_vote == YES -> is_committed = true
+        :: relay_vote == YES && HAS_DETOUR_FINISHED && receiver_vote == WAITING -> release_receiver()
+        :: relay_vote == YES && HAS_DETOUR_FINISHED && receiver_vote == YES -> is_decided = true
         fi
     }
-    :: is_committed -> break
+    :: is_decided -> break
     od
 }

@@ -29,7 +29,7 @@ CREATE TABLE hidden (id INTEGER PRIMARY KEY, zone INTEGER, value INTEGER);
 TABLE = SharedTable(("id",), dict.fromkeys(("id", "zone", "value"), ColumnType.INTEGER))
 VIEW = "SELECT id, zone, value FROM"
 RECEIPTS = f"{VIEW} ride WHERE NOT EXISTS (SELECT 1 FROM hidden WHERE hidden.id = ride.id)"
-SECRET, REJECTED_RIDE = 777, 50
+SECRET, REJECTED_RIDE, VISIBLE_RIDE = 777, 50, 60
 
 
 def create_scenario(receipt_groups, book_sql=BOOK, **settings):
@@ -60,10 +60,13 @@ def create_scenario(receipt_groups, book_sql=BOOK, **settings):
     return scenario
 
 
-def book_ride(scenario, ride_id, *other_actions, is_hidden=True):
-    row = {"id": ride_id, "value": SECRET if is_hidden and ride_id != REJECTED_RIDE else 0}
-    statements = ["INSERT INTO ride VALUES (:id, 0, :value)", "INSERT INTO hidden VALUES (:id, 0, 0)"]
-    actions = [SqlAction(sql, row) for sql in statements[: 1 + is_hidden]]
+def book_ride(scenario, ride_id, *other_actions, is_hidden=True, has_ride=True):
+    row = {"id": ride_id, "value": SECRET if is_hidden and ride_id != VISIBLE_RIDE else 0}
+    statements = [
+        "INSERT INTO ride SELECT :id, 0, :value WHERE :has_ride",
+        f"INSERT INTO hidden SELECT :id, 0, 0 WHERE :id <> {VISIBLE_RIDE}",
+    ]
+    actions = [SqlAction(sql, row | {"has_ride": has_ride}) for sql in statements[: 1 + is_hidden]]
     return scenario.submit_transaction("a", *actions, *other_actions)
 
 
@@ -115,14 +118,17 @@ def test_refusal_in_a_turn_releases_no_row_of_a_later_step():
     assert list_leaked_rows(scenario) == []
 
 
-def test_refusal_after_the_last_withheld_step_keeps_the_batch():
+@pytest.mark.parametrize("is_refused_step_withheld", [False, True])
+def test_refusal_after_the_last_withheld_step_keeps_the_batch(is_refused_step_withheld):
     scenario = create_scenario(["dx"], book_sql=None)
     assert scenario.wait_for_status(book_ride(scenario, 0)) is Status.COMMITTED
     scenario.wait_until_idle()
-    bookings = [book_ride(scenario, ride_id) for ride_id in (1, 2, 3, 4, REJECTED_RIDE)]
-    list(map(scenario.wait_for_status, bookings))
+    bookings = [book_ride(scenario, ride_id) for ride_id in (1, 2, 3)]
+    bookings.append(book_ride(scenario, VISIBLE_RIDE))
+    bookings.append(book_ride(scenario, REJECTED_RIDE, has_ride=is_refused_step_withheld))
+    assert list(map(scenario.wait_for_status, bookings)) == [Status.COMMITTED] * 4 + [Status.REJECTED]
 
-    first_delta = scenario.list_messages(Delta)[0]
-    assert len(first_delta.steps) == len(bookings)
-    assert scenario.list_messages(Proceed, number=first_delta.header.number)
+    first_delta = scenario.list_messages(Delta, receiver="i")[0]
+    assert list(first_delta.steps) == [0, 1, 2, 4]
+    assert bool(scenario.list_messages(Proceed, number=first_delta.header.number)) != is_refused_step_withheld
     assert list_leaked_rows(scenario) == []

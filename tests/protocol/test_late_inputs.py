@@ -3,7 +3,7 @@
 import pytest
 from msgspec import structs
 
-from dejima.config.model import Settings, Share
+from dejima.config.model import RejectRule, Settings, Share
 from dejima.engine.chunks.encoding import unpack_changes
 from dejima.engine.jobs import RunTrials
 from dejima.model.transactions import Status
@@ -291,7 +291,6 @@ def test_peer_that_withholds_the_flag_does_not_get_the_secret():
     assert not any(str(SECRET) in str(delta.steps) for delta in deltas)
 
 
-@pytest.mark.xfail(strict=True, reason="the coordinator releases b although d has refused the flag")
 def test_secret_stays_withheld_if_a_relay_rejects_the_flag():
     notes, flags = share_columns("ab", "secret"), [share_columns(each, "is_public") for each in ("ad", "bd")]
     scenario = create_rule_scenario(
@@ -304,6 +303,31 @@ def test_secret_stays_withheld_if_a_relay_rejects_the_flag():
     action = SqlAction(f"UPDATE item SET secret = {SECRET}, is_public = 0")
     assert scenario.wait_for_status(scenario.submit_transaction("a", action)) is Status.REJECTED
     assert scenario.list_messages(Delta, receiver="c") == []
+
+
+@pytest.mark.parametrize(("limit", "expected_status"), [(SECRET, Status.COMMITTED), (1, Status.REJECTED)])
+def test_only_the_change_that_can_end_a_refusal_is_released(limit, expected_status):
+    """Member d takes the flag only after the value, which b withholds from it as it does from c."""
+    notes, flags = share_columns("ab", "secret"), [share_columns(each, "is_public") for each in ("ad", "bd")]
+    condition = f"new.flag = 0 AND (SELECT secret FROM item) <> {limit}"
+    checked_flags = structs.replace(flags[0], reject=(RejectRule(condition, "the value is missing"),))
+    scenario = create_rule_scenario(
+        columns=("id", "value", "flag"),
+        a=(SCHEMA, notes, flags[0]),
+        b=(
+            SCHEMA,
+            notes,
+            flags[1],
+            share_columns("aa", "secret", condition="is_public >= 0"),
+            share_columns("out", "secret", condition="is_public = 1"),
+        ),
+        c=(SCHEMA, share_columns("out", "secret")),
+        d=(SCHEMA, share_columns("aa", "secret"), checked_flags, flags[1]),
+    )
+    action = SqlAction(f"UPDATE item SET secret = {SECRET}, is_public = 0")
+    assert scenario.wait_for_status(scenario.submit_transaction("a", action)) is expected_status
+    assert scenario.list_messages(Proceed, receiver="b")[0].receivers == ("d",)
+    assert str(SECRET) not in repr([each.steps for each in scenario.list_messages(Delta, receiver="c")])
 
 
 def test_released_changes_need_no_second_trial():

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import filterfalse
 
+from dejima.engine.amendments.versions import AMENDMENT_PENDING
 from dejima.engine.interface import Trial
 from dejima.model.transactions import MemberReplies, Refusal
 from dejima.protocol.attempts.amendments import RoundGrants
@@ -77,6 +78,8 @@ from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.tracing import ReplyTrace
 from dejima.protocol.transactions.transaction import Transaction
 
+_MAX_PARTIAL_RELEASES = 4
+"""Per peer and attempt. Each can make another peer refuse, which other receivers lead to."""
 _MAX_HINT_REPETITIONS = 3
 _MAX_UNORDERED_ABORT_COUNT = 4
 """After this many aborts, a write follows only older attempts and is not transferred, so it cannot starve."""
@@ -480,6 +483,8 @@ class Coordinator:
             return  # A `Proceed` is unanswered.
         if unsettled_steps := attempt.list_unsettled_steps():
             return self.abort_attempt(attempt, StepsUnsettled(unsettled_steps))
+        if self._withhold_after_refusal(attempt):
+            return
         non_yes_votes = sorted(attempt.non_yes_votes.items())
         deferring = [peer for peer, _ in non_yes_votes if attempt.votes[peer].completing_peers is not None]
         if deferring:
@@ -499,12 +504,56 @@ class Coordinator:
                 }
                 refusal = create_non_convergence_refusal(retracting[0], groups)
                 self.abort_attempt(attempt, Failed(_explain_non_convergence(attempt, refusal)))
-        elif self._recheck_votes(attempt):
+        else:
+            self._refuse_steps(attempt)
+
+    def _refuse_steps(self, attempt: CoordinatorState) -> None:
+        if self._recheck_votes(attempt):
             refusals = {
                 index: _explain_non_convergence(attempt, refusal)
                 for index, refusal in attempt.collect_refusals().items()
             }
             self.abort_attempt(attempt, StepsRefused(refusals))
+
+    def _withhold_after_refusal(self, attempt: CoordinatorState) -> bool:
+        """Return whether a refusing peer may have kept back the input that a waiting one awaits.
+
+        Then only the changes that could end the refusal are released. Without any, the refusal is final.
+        """
+        header, votes = attempt.participation.header, attempt.votes
+        waiting = sorted(peer for peer, kind in attempt.non_yes_votes.items() if kind is VoteType.WAITING)
+        if not waiting or header.hints or any(votes[peer].hints for peer in attempt.non_yes_votes):
+            return False
+        refusing = [peer for peer, kind in attempt.non_yes_votes.items() if kind is VoteType.NO]
+        refusals, probes = attempt.collect_refusals(), header.batch.probes if header.batch else ()
+        last_withheld_step = max(votes[peer].last_withheld_step for peer in waiting)
+        steps = tuple(
+            sorted(index for index in refusals if index <= last_withheld_step and index not in probes)
+        )
+        order = ReleaseOrder(self._membership_view.alliance, header, votes)
+        if (
+            not steps
+            or len(waiting) + len(refusing) < len(attempt.non_yes_votes)
+            or any(refusal.code == AMENDMENT_PENDING for refusal in refusals.values())
+            or not order.may_block_input(refusing, waiting)
+        ):
+            return False
+        if not set(waiting).isdisjoint(attempt.proceeded):
+            return True  # A `Proceed` is unanswered.
+        receivers = {
+            peer: order.list_receivers_toward(peer, refusing)
+            for peer in waiting
+            if attempt.partial_releases.count((peer, False)) < _MAX_PARTIAL_RELEASES
+        }
+        if senders := [peer for peer in receivers if receivers[peer]]:
+            peer = order.select_waiting_peer(senders)
+            attempt.partial_releases += ((peer, False),)
+            self._outbox.send(peer, Proceed(header.number, receivers=receivers[peer]))
+        elif header.batch is not None:
+            self.abort_attempt(attempt, StepsUnsettled(steps))
+        else:
+            self._refuse_steps(attempt)
+        return True
 
     def _release_deferring_peers(self, attempt: CoordinatorState, deferring: list[str]) -> None:
         """This precedes every abort and amendment round, so a deferral acts only as a delay of deltas."""

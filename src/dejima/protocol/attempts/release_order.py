@@ -84,9 +84,17 @@ class ReleaseOrder:
         """
         if self._compute_risk(peer, waiting) is _Risk.NONE:
             return ()
-        pending_receivers = self._votes[peer].pending_receivers
-        receivers = tuple(each for each in pending_receivers if self._can_reach(waiting, [each], peer))
-        return receivers if receivers != pending_receivers else ()
+        receivers = self.list_receivers_toward(peer, waiting)
+        return receivers if receivers != self._votes[peer].pending_receivers else ()
+
+    def may_block_input(self, refusing: Collection[str], waiting: Collection[str]) -> bool:
+        """Return whether a change that one of `refusing` has not forwarded could hide one of `waiting`."""
+        return any(self._compute_distance(peer, refusing) < math.inf for peer in waiting)
+
+    def list_receivers_toward(self, peer: str, targets: Collection[str]) -> tuple[str, ...]:
+        """Return the receivers of what `peer` withholds that lead to one of `targets`."""
+        receivers = self._votes[peer].pending_receivers
+        return tuple(each for each in receivers if self._can_reach(targets, [each], peer))
 
     def _can_reach(self, starts: Collection[str], targets: Collection[str], excluded_peer: str) -> bool:
         """Return whether a path leads from one of `starts` to one of `targets` without `excluded_peer`."""
