@@ -118,15 +118,33 @@ def test_putback_compares_the_decimal_result(tmp_path, operand, expected_row_cou
         assert member.select_rows("SELECT count(*) FROM tariff WHERE fare = 7") == [(expected_row_count,)]
 
 
-def test_putback_stores_the_float_that_its_view_inverts(sqlite_url):
+@pytest.mark.parametrize(
+    ("output", "stored", "fare", "expected_value"),
+    [
+        ("fare / 100.0", "{}.fare * 100", "1.1", 110),
+        ("round(fare + 0.2, 2)", "{}.fare - 0.2", "0.3", 0.1),
+        ("fare + 0.2", "{}.fare - 0.2", "0.3", None),
+    ],
+)
+def test_putback_stores_and_finds_the_decimal_result(sqlite_url, output, stored, fare, expected_value):
+    """The last view would show 0.1 as 0.30000000000000004."""
     share = define_share(
         "g.t",
         "id, fare:decimal",
-        "SELECT id, fare + 0.2 AS fare FROM job",
-        on_insert="INSERT INTO job VALUES (new.id, new.fare - 0.2)",
+        f"SELECT id, {output} AS fare FROM job",
+        on_insert=f"INSERT INTO job VALUES (new.id, {stored.format('new')})",
+        on_update="reject",
+        on_delete=f"DELETE FROM job WHERE id = old.id AND fare = {stored.format('old')}",
     )
     with closing(Member(sqlite_url, SCHEMA.format("real"), share)) as member:
-        assert insert_fare(member, "0.3").steps[0].refusal is None
+        trial = insert_fare(member, fare)
+        if expected_value is None:
+            assert trial.steps[0].refusal.code == "putback_mismatch"
+            return
+        member.apply_trial(trial)
+        assert member.select_rows("SELECT fare FROM job") == [(expected_value,)]
+        member.apply_trial(member.run_incoming(("g", [("t", (1,), (1, fare), None)])))
+        assert member.select_rows("SELECT fare FROM job") == []
 
 
 @pytest.mark.parametrize(

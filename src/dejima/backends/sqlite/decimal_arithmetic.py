@@ -1,7 +1,6 @@
 """Makes a SQLite rule compute with a shared decimal in base 10, so that 1.15 * 100 is 115.
 
 Each result is again a SQLite number, the nearest to the exact one, so every enclosing expression accepts it.
-The values that a putback stores or looks up stay floats, because the view that must invert them uses floats.
 """
 
 from collections.abc import Collection, Iterator
@@ -15,7 +14,6 @@ from dejima.sql.parsing import parse_sql
 from dejima.sql.tree import exp
 
 COMPUTE_FUNCTION = "dejima_compute_decimal"
-_ORDER_COMPARISONS = (exp.LT, exp.LTE, exp.GT, exp.GTE, exp.Between)
 _CONTEXT = Context(prec=60, traps=[])
 _OPERATIONS = {
     "add": _CONTEXT.add,
@@ -54,7 +52,6 @@ def rewrite_decimal_arithmetic(sql: str, parameter_names: Collection[str]) -> st
         for cast in tree.find_all(exp.Anonymous)
         if spans.text[slice(*spans.get(id(cast), (0, 0)))] in casts
         for node in _list_dependent_operators(cast)
-        if isinstance(tree, exp.Query) or isinstance(node.find_ancestor(exp.Predicate), _ORDER_COMPARISONS)
     }
     edits: list[tuple[int, int, str]] = []
     for node in operators.values():
