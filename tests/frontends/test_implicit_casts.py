@@ -233,6 +233,12 @@ def test_update_without_arithmetic_rounds(urls, expression):
         "UPDATE ride SET (seats, cents) = (1, 2.5)",
         "UPDATE ride SET cents = half FROM (SELECT 2.5 AS half) AS source",
         "WITH source AS (SELECT 2.5 AS half) UPDATE ride SET cents = (SELECT half FROM source)",
+        "INSERT INTO wallet SELECT * FROM (VALUES (1, 2.5), (2, 3)) AS source",
+        "INSERT INTO wallet SELECT column1, abs(column2) FROM (VALUES (1, 2), (2, 2.5)) AS source",
+        "WITH source (id, half) AS (VALUES (1, 2.5)) INSERT INTO wallet SELECT id, half FROM source",
+        "UPDATE ride SET cents = column2 FROM (VALUES (1, 2.5)) AS source WHERE id = column1",
+        "UPDATE ride SET cents = (VALUES (2.5))",
+        "UPDATE ride SET cents = '25', rate = '2.5'",
     ],
 )
 def test_each_form_of_assignment_rounds_a_literal_or_a_column(urls, sql):
@@ -270,6 +276,34 @@ def test_invalid_assignment_gets_the_error_of_sqlite(urls, sql):
 def test_fraction_for_another_column_needs_no_parse(sqlite_url, sql):
     with closing(Member(sqlite_url, SCHEMA + GENERATED_SCHEMA)) as member:
         assert not may_assign_fraction(member.reader, sql)
+
+
+@pytest.mark.parametrize("value", [Decimal("2.5"), 2.5])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "INSERT INTO wallet SELECT * FROM (VALUES (1, $1)) AS source",
+        "UPDATE ride SET cents = column2 FROM (VALUES (1, $1)) AS source WHERE id = column1",
+    ],
+)
+def test_parameter_of_a_values_subquery_is_rounded(urls, sql, value):
+    assert_equal_results(urls, f"{sql} RETURNING id, cents", [value])
+
+
+@pytest.mark.parametrize(
+    ("sql", "parameters"),
+    [
+        ("UPDATE ride SET cents = '2.5'", []),
+        ("UPDATE ride SET cents = coalesce(NULL + 1, ' -2.5')", []),
+        ("INSERT INTO ride (id, cents) VALUES (3, 1), (4, '25e-1')", []),
+        ("INSERT INTO ride (id, cents) SELECT 3, '2.5'", []),
+        ("UPDATE ride SET cents = $1", ["2.5"]),
+    ],
+)
+def test_quoted_fraction_for_an_integer_column_is_refused(urls, sql, parameters):
+    for url in urls:
+        with pytest.raises(psycopg.DatabaseError, match=r"invalid input|not an integer"):
+            fetch_rows(url, sql, parameters)
 
 
 @pytest.mark.parametrize("value", ["7", "007", "7.5", "true", "x", None])

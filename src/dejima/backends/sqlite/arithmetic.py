@@ -13,6 +13,8 @@ ROUND_DECIMAL_FUNCTION = "dejima_round_decimal"
 ROUND_FLOAT_FUNCTION = "dejima_round_float"
 ARITHMETIC_REMEDY = "compute it in the client, or with datetime(value, '+30 days') or unixepoch(value)"
 _TEMPORAL_PATTERN = re.compile("[0-9]{4}-[0-9]{2}-|[0-9]{2}:[0-9]{2}")
+_FRACTIONAL_TEXT_PATTERN = re.compile(r"\s*[+-]?(\d+\.\d*|\.\d+|\d+(?=e))(e[+-]?\d+)?\s*", re.ASCII | re.I)
+"""An integer column would store such text as a float."""
 
 
 def check_operand(*arguments: Any) -> Any:
@@ -39,6 +41,8 @@ def check_quotient(*arguments: Any) -> Any:
 def round_float(*arguments: Any) -> Any:
     """Round a float to an integer, and a tie to the even one, as PostgreSQL does for a `float8`."""
     [value] = arguments
+    if type(value) is str and _FRACTIONAL_TEXT_PATTERN.fullmatch(value) and float(value) % 1:
+        raise StepError("invalid_value", f"the text {value!r:.40} is not an integer")
     if type(value) is not float:
         return value
     if abs(value) >= 2**63:

@@ -1,7 +1,7 @@
 """Rounds a fractional value for an integer column, as PostgreSQL's assignment cast does."""
 
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
 from typing import TYPE_CHECKING, cast
@@ -30,7 +30,7 @@ _FRACTION_PATTERN = re.compile(
     r"\.[0-9]|[0-9.]e-|\b(avg|numeric|decimal|real|float[48]?|double)\b|(\bselect|[.,])\s*\*", re.IGNORECASE
 )
 INTEGER_TYPES = ("smallint", "int", "integer", "bigint")
-_CHILD_SPANS = "child_spans"
+_CHILD_SPANS, _ROW_VALUE_TYPE = "child_spans", "row_value_type"
 
 
 def may_assign_fraction(reader: Reader, sql: str) -> bool:
@@ -177,7 +177,11 @@ def _list_insertions(
             yield span[1], f") SELECT {', '.join(outputs)} FROM assigned_rows_ WHERE true "
         return
     for index, value in enumerate(source.expressions if isinstance(source, exp.Tuple) else [source]):
-        if index in indexes and not isinstance(value, exp.Literal | exp.Null) and (span := _get_span(value)):
+        if (
+            index in indexes
+            and not (value.is_int or isinstance(value, exp.Null))
+            and (span := _get_span(value))
+        ):
             function = _select_function([_infer_assigned_type(value, resolver)])
             if function:
                 yield from ((span[0], f" {function}("), (span[1], ")"))
@@ -185,17 +189,40 @@ def _list_insertions(
 
 def _infer_assigned_type(value: exp.Expr, resolver: TypeResolver) -> str | None:
     """An expression of unknown type, such as a call of `abs`, may pass on the fraction of an operand."""
+    if any(_FRACTION_PATTERN.search(each.name) for each in value.find_all(exp.Literal) if each.is_string):
+        return "decimal"  # The rounding function refuses the text of a fraction.
     if (type_name := resolver.get_type(value)) not in (None, "json", "text"):
         return type_name
-    types = {_infer_assigned_type(each, resolver) for each in value.iter_expressions()}
+    if isinstance(value, exp.Column):
+        return _infer_row_value_type(value, resolver)
+    return _select_fractional_type(value.iter_expressions(), resolver)
+
+
+def _select_fractional_type(values: Iterable[exp.Expr], resolver: TypeResolver) -> str | None:
+    types = {_infer_assigned_type(each, resolver) for each in values}
     return next((name for name in ("float", "decimal") if name in types), None)
+
+
+def _infer_row_value_type(node: exp.Expr, resolver: TypeResolver) -> str | None:
+    """`TypeResolver` gives the columns of a VALUES subquery no types, so any value may reach `node`."""
+    if _ROW_VALUE_TYPE not in (meta := node.root().meta):
+        meta[_ROW_VALUE_TYPE] = None  # A value may itself be such a column.
+        subqueries = (
+            each for each in node.root().find_all(exp.Values) if not isinstance(each.parent, exp.Insert)
+        )
+        values = (
+            value for each in subqueries for row in each.expressions for value in row.iter_expressions()
+        )
+        meta[_ROW_VALUE_TYPE] = _select_fractional_type(values, resolver)
+    return cast(str | None, meta[_ROW_VALUE_TYPE])
 
 
 def _list_branch_types(query: exp.Expr, resolver: TypeResolver) -> list[list[str | None]]:
     if isinstance(query, exp.SetOperation):
         return _list_branch_types(query.this, resolver) + _list_branch_types(query.expression, resolver)
     if query.is_star:
-        return [resolver.list_result_types(query)]
+        types = resolver.list_result_types(query)
+        return [[name or _infer_row_value_type(query, resolver) for name in types]]
     return [[_infer_assigned_type(output, resolver) for output in query.expressions]]
 
 

@@ -170,9 +170,9 @@ class ParameterBinder(Struct, frozen=True):
         )
 
     def is_stored_as_integer(self, names: Collection[str]) -> bool:
-        """Return whether an integer column receives one of the parameters `names`."""
+        """Return whether an integer column may receive one of the parameters `names`."""
         uses = (use for name in names for use in self.uses.get(name, ()))
-        return any(use.target and use.type_name in INTEGER_TYPES for use in uses)
+        return any(use.is_derived_output or (use.target and use.type_name in INTEGER_TYPES) for use in uses)
 
     def has_lookups(self, type_names: Mapping[str, str]) -> bool:
         """Return whether one of the parameters of `type_names` needs `resolve_lookups`."""
