@@ -237,9 +237,10 @@ def test_reject_rule_compares_values_and_not_their_text(open_member, condition, 
 def test_shared_table_stores_text_exactly_and_compares_it_by_value(open_member):
     member = open_member(JOB_SCHEMA.format("text"), define_share("g.t", JOB_COLUMNS, "SELECT * FROM job"))
     row = (1, "10.000000000000000000001", "2026-03-15T06:00:00+00:00")
-    member.apply_trial(member.run_incoming(("g", [("t", (1,), None, row)])))
     member.commit_statements("INSERT INTO job VALUES (2, '9', '2026-03-15 10:00:00.120 +01:00')")
-    assert member.select_rows("SELECT * FROM g_t WHERE fare > 10") == [row]
+    member.apply_trial(member.run_incoming(("g", [("t", (1,), None, row)])))
+    assert member.select_rows("SELECT id, fare FROM g_t WHERE fare > 10") == [row[:2]]
+    assert member.select_rows(f"SELECT id FROM g_t WHERE starts_at = '{row[2]}'") == [(1,)]
     result = member.reader.execute_query(Statement("SELECT id, starts_at FROM g_t ORDER BY starts_at"), 60)
     assert ([row[0] for row in result.rows], result.column_types) == ([1, 2], ["int", "timestamptz"])
 

@@ -11,22 +11,10 @@ from dejima.engine.commits.feed import MAX_FEED_ROW_COUNT
 from dejima.engine.interface import Commit
 from dejima.model.transactions import RefusalError
 from tests.engine.test_feed_space import expire_all_rows, set_free_bytes
-from tests.support.members import Member, define_share
+from tests.support.members import Member
 
 NOTE_SCHEMA = "CREATE TABLE note (id INTEGER PRIMARY KEY, body TEXT);"
 ERASED_VALUE = "quarrington"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells the member's format")
-def test_local_timestamp_sorts_among_earlier_incoming_ones(sqlite_url):
-    schema = "CREATE TABLE job (id INTEGER PRIMARY KEY, at TEXT)"
-    share = define_share("g.t", "id, at:timestamp", "SELECT id, at FROM job")
-    with closing(Member(sqlite_url, schema, share)) as member:
-        member.apply_trial(member.run_incoming(("g", [("t", (1,), None, (1, "2027-01-08T10:00:00+00:00"))])))
-
-        member.commit_statements("INSERT INTO job VALUES (2, datetime('2027-01-08 18:00'))")
-
-        assert member.select_rows("SELECT id FROM job ORDER BY at") == [(1,), (2,)]
 
 
 @pytest.mark.xfail(strict=True, raises=RefusalError, reason="the feed omits the table: cursor_expired")

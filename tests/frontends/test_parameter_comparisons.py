@@ -1,6 +1,6 @@
 """A SQLite member compares timestamp and decimal parameters by value."""
 
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime, timedelta, timezone
 from decimal import Decimal
 
 import psycopg
@@ -13,19 +13,12 @@ SCHEMA = """CREATE TABLE ride (id INTEGER PRIMARY KEY, pickup TIMESTAMP);
 CREATE INDEX ride_pickup ON ride (pickup);
 CREATE TABLE event (id INTEGER PRIMARY KEY, created_at TIMESTAMP DEFAULT CURRENT_TIMESTAMP);
 CREATE TABLE stop (id INTEGER PRIMARY KEY, at TIMESTAMP);
+CREATE TABLE shift (id INTEGER PRIMARY KEY, at TIMESTAMPTZ);
 CREATE TABLE bill (id INTEGER PRIMARY KEY, fare NUMERIC(10, 2), tip NUMERIC(10, 2), exact TEXT);
 INSERT INTO bill VALUES (1, 5, 1, NULL), (2, 50, 5, NULL);
 CREATE VIEW bill_total AS SELECT id, fare + tip AS total FROM bill;"""
 INSTANT = datetime(2021, 1, 1, 9, 0, 0, 70_000)
-SPELLINGS = [
-    "2021-01-01 09:00:00.070",
-    "2021-01-01 09:00:00.07",
-    "2021-01-01T09:00:00.070000Z",
-    "2020-12-31T23:00:00.07-10:00",
-    "2021-01-02 00:00:00.07+15",
-    "20210101T090000.07",
-    "2020-W53-5T09:00:00.07",
-]
+SPELLINGS = ["2021-01-01 09:00:00.070", "2021-01-01 09:00:00.07", "2021-01-01 09:00:00.070000"]
 """Of `INSTANT`."""
 EARLIER_COUNT = 40
 """Exceeds the number of values from which a column's format is sampled."""
@@ -39,7 +32,7 @@ def cluster(start_module_alliance):
     alliance.peers["a"]["managed_tables"] = "all"
     cluster = start_module_alliance(alliance)
     earlier = [str(datetime(2020, 12, 31) + timedelta(minutes=index)) for index in range(EARLIER_COUNT)]
-    rows = ", ".join(f"('{text}')" for text in [*earlier, *SPELLINGS, "2021-01-01T09:00:01"])
+    rows = ", ".join(f"('{text}')" for text in [*earlier, *SPELLINGS, "2021-01-01 09:00:01"])
     cluster.commit_transaction("a", f"INSERT INTO ride (pickup) VALUES {rows}, (NULL)")
     return cluster
 
@@ -51,9 +44,17 @@ def connection(cluster):
         yield connection
 
 
-@pytest.mark.xfail(strict=True, reason="A parameter is compared as text in the format of the first values")
 @pytest.mark.parametrize(
-    ("condition", "expected_count"), [("pickup = $1", len(SPELLINGS)), ("pickup > $1", 1)]
+    ("condition", "expected_count"),
+    [
+        *((each, len(SPELLINGS)) for each in ("pickup = $1", "$1 = pickup", "pickup IN ($1, NULL)")),
+        *((each, len(SPELLINGS)) for each in ("pickup BETWEEN $1 AND $1", "$1 BETWEEN pickup AND pickup")),
+        *((each, 1) for each in ("pickup > $1", "$1 < pickup", "(pickup, 0) > ($1, 0)")),
+        *((each, len(SPELLINGS) + 1) for each in ("pickup >= $1", "$1 <= pickup")),
+        ("pickup < $1", EARLIER_COUNT),
+        ("pickup <= $1", EARLIER_COUNT + len(SPELLINGS)),
+        ("pickup <> $1", EARLIER_COUNT + 1),
+    ],
 )
 def test_timestamp_is_compared_by_value_with_each_spelling(connection, condition, expected_count):
     sql = f"SELECT count(*) FROM ride WHERE {condition}"
@@ -74,6 +75,14 @@ def test_first_timestamps_of_a_column_are_found(connection, fractions):
 
     sql = "SELECT count(*) FROM stop WHERE at = $1"
     assert [connection.execute(sql, [text]).fetchone() for text in texts] == [(1,)] * len(texts)
+
+
+def test_parameters_of_one_statement_give_an_empty_column_one_format(connection):
+    values = [datetime(2024, 3, 31, hour, tzinfo=timezone(timedelta(hours=hour))) for hour in (1, 2)]
+    with connection.transaction(force_rollback=True):
+        connection.execute("INSERT INTO shift VALUES (1, $1), (2, $2)", values)
+        connection.execute("INSERT INTO shift VALUES (3, $1)", [datetime(2024, 3, 31)])
+        assert connection.execute("SELECT count(at), count(DISTINCT at) FROM shift").fetchone() == (3, 1)
 
 
 def test_timestamp_condition_does_not_collate_the_result_of_a_case(connection):
@@ -118,8 +127,9 @@ def test_long_decimal_is_compared_as_a_number(cluster, connection, sql):
         assert client.execute_query(sql, {"amount": LONG_DECIMAL, "limit": 9}).rows == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, reason="SQLite sorts a column of several timestamp formats as text")
-def test_timestamps_of_several_formats_are_sorted_by_value(connection):
+def test_timestamp_in_another_format_is_refused_so_that_the_column_sorts_by_value(connection):
+    with pytest.raises(psycopg.IntegrityError, match="as '2021-01-01 08:00:00'"):
+        connection.execute("INSERT INTO ride (pickup) VALUES ('2021-01-01T10:00:00+02:00')")
     rows = connection.execute("SELECT id FROM ride ORDER BY pickup DESC LIMIT 1").fetchall()
     assert rows == [(EARLIER_COUNT + len(SPELLINGS) + 1,)]
 

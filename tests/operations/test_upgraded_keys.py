@@ -1,7 +1,8 @@
-"""An idempotency key that the SQL port of release 0.1.0 committed."""
+"""Idempotency keys that the SQL port of an earlier release committed, and the timestamps that it stored."""
 
 import signal
 from contextlib import nullcontext
+from datetime import datetime
 
 import psycopg
 import pytest
@@ -9,7 +10,7 @@ import pytest
 from dejima.tools.cluster import stop_cluster
 from tests.operations.test_upgrade import run_release  # noqa: F401
 from tests.support.alliances import create_item_alliance
-from tests.support.clusters import RunningCluster
+from tests.support.clusters import RunningCluster, wait_until
 
 
 def commit_keyed_update(cluster, key, item_id, *, is_interactive):
@@ -55,3 +56,40 @@ def test_repeated_block_with_another_row_count_is_not_confirmed(cluster):
     cluster.commit_transaction("a", "INSERT INTO item (id, value) VALUES (1000000, 0)")
     with pytest.raises(psycopg.Error, match="idempotency_key_reused"):
         commit_keyed_update(cluster, "no_row", 10**6, is_interactive=True)
+
+
+def commit_keyed_ride(cluster, ride_id):
+    """The ride with an even id is an interactive transaction."""
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
+        connection.execute(f"SET dejima.idempotency_key = 'ride-{ride_id}'")
+        with nullcontext() if ride_id % 2 else connection.transaction():
+            sql = """INSERT INTO ride VALUES (%s, %s, 0)
+                ON CONFLICT (id) DO UPDATE SET repeat_count = 1 RETURNING id, at"""
+            return connection.execute(sql, (ride_id, datetime(2027, 1, 8, ride_id))).fetchall()
+
+
+@pytest.mark.parametrize("run_release", ["683fc72", "b4dd146"], indirect=True)
+@pytest.mark.parametrize("database", ["sqlite", "postgresql"])
+def test_keys_and_mixed_timestamps_of_the_release_open_after_a_kill(run_release, request, tmp_path, database):  # noqa: F811
+    alliance = create_item_alliance("ab")
+    alliance.peers["a"]["managed_tables"] = "all"
+    alliance.schemas["a"] += """CREATE TABLE ride (id INTEGER PRIMARY KEY, at TIMESTAMP, repeat_count INT);
+        INSERT INTO ride VALUES (8, '2027-01-08T08:00:00', 0), (9, '2027-01-08 09:00:00', 0);"""
+    if database == "postgresql":
+        alliance.peers["a"]["database"] = request.getfixturevalue("postgresql_url")
+    directory = alliance.write_directory(tmp_path / "alliance")
+    request.addfinalizer(lambda: stop_cluster(directory, signal.SIGKILL))
+    run_release("cluster", "up", directory)
+    cluster = RunningCluster(directory)
+    results = [commit_keyed_ride(cluster, ride_id) for ride_id in (1, 2)]
+    cluster.stop_all_nodes(signal.SIGKILL)
+    cluster.start_all_nodes()
+    cluster.commit_when_available("a", "INSERT INTO ride VALUES (7, '2027-01-08 07:00:00', 0)")
+
+    assert [commit_keyed_ride(cluster, ride_id) for ride_id in (1, 2)] == results
+    assert cluster.query_rows("a", "SELECT max(repeat_count) FROM ride") == [(0,)]
+    with psycopg.connect(cluster.manifest.peers["a"].sql_url, autocommit=True) as connection:
+        rows = connection.execute("SELECT id FROM ride WHERE at < %s ORDER BY id", [datetime(2027, 1, 8, 9)])
+        assert rows.fetchall() == [(1,), (2,), (7,), (8,)]
+    if database == "sqlite":
+        wait_until(lambda: "mixed_column_formats" in [entry["event"] for entry in cluster.read_log("a")])

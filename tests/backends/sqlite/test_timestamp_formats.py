@@ -5,7 +5,8 @@ from contextlib import closing
 
 import pytest
 
-from tests.support.members import AuditedMember, define_share
+from dejima.errors import ConfigurationError
+from tests.support.members import AuditedMember, define_share, have_conflict
 
 TABLE = "CREATE TABLE job (id INTEGER PRIMARY KEY, at DATETIME {});".format
 TRIGGER = "CREATE TRIGGER t AFTER DELETE ON job BEGIN UPDATE job SET at = datetime('now'); END"
@@ -71,16 +72,80 @@ def test_column_without_initial_values_compares_as_in_plain_sqlite(tmp_path, tem
             assert member.select_rows(query) == reference.execute(query).fetchall()
 
 
-def test_one_value_in_another_format_does_not_change_the_format_at_restart(tmp_path):
-    share = define_share("g.t", "id, at:timestamp", "SELECT id, at FROM job")
-    value = "2027-01-08T10:00:00+00:00"
-    with closing(AuditedMember(f"sqlite:///{tmp_path}/member.db", TABLE(""), share)) as member:
-        member.commit_statements(
-            f"INSERT INTO job VALUES (1, '2020-01-01 00:00:00'), (2, '{value}'), (3, '{value}')"
+SHARE = define_share("g.t", "id, at:timestamp", "SELECT id, at FROM job")
+INCOMING = ("g", [("t", (9,), None, (9, "2027-01-08T10:00:00+00:00"))])
+MIXED_VALUES = {
+    "2027-01-08 09:00:00": "2027-01-08 09:00:00",
+    "2027-01-08T12:00:00.9996+02:00": "2027-01-08 10:00:00.999600",
+    "2027-01-09 01:00:10.120 +1400": "2027-01-08 11:00:10.120000",
+    "2027-01-08T12:00Z": "2027-01-08 12:00:00",
+    "2027-01-08 10:00:00.000000-03": "2027-01-08 13:00:00",
+    "2027-01-08T14:00:00.123456000Z": "2027-01-08 14:00:00.123456",
+}
+"""With the result of their conversion."""
+
+
+@pytest.mark.parametrize("declared_type", ["DATETIME", "TIMESTAMPTZ", "TEXT"])
+def test_first_start_refuses_several_formats_until_the_conversion_has_run(tmp_path, declared_type):
+    path = tmp_path / "member.db"
+    with closing(sqlite3.connect(path, isolation_level=None)) as direct:
+        direct.execute(f"CREATE TABLE job (id INTEGER PRIMARY KEY, at {declared_type})")
+        texts = ["2027-01-08 09:00:00"] * 40 + list(MIXED_VALUES)
+        direct.executemany("INSERT INTO job (at) VALUES (?)", zip(texts))
+        for _ in range(2):
+            with pytest.raises(
+                ConfigurationError, match=r"job\.at has TIMESTAMP values in several"
+            ) as raised:
+                AuditedMember(f"sqlite:///{path}", None, SHARE)
+        direct.execute(raised.value.fix.partition("convert it: ")[2])
+    with closing(AuditedMember(f"sqlite:///{path}", None, SHARE)) as member:
+        assert member.select_rows("SELECT at FROM job WHERE id > 40") == list(zip(MIXED_VALUES.values()))
+
+
+def test_first_start_refuses_a_trigger_that_writes_another_format(sqlite_url):
+    schema = TABLE("") + "INSERT INTO job VALUES (1, '2027-01-08T10:00:00Z');" + TRIGGER
+    with pytest.raises(ConfigurationError, match="that its triggers write"):
+        AuditedMember(sqlite_url, schema)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_second_format_is_refused_after_an_incoming_first_value(sqlite_url, restarts):
+    with closing(AuditedMember(sqlite_url, TABLE("").replace("DATETIME", "TEXT"), SHARE)) as member:
+        member.apply_trial(member.run_incoming(INCOMING))
+        if restarts:
+            member.restart()
+        for text in ("2027-01-08 18:00:00", "2027-01-08T18:00:00Z", "2027-01-08T19:00+01:00"):
+            refusal = member.get_refusal(f"INSERT INTO job VALUES (2, '{text}')")
+            assert refusal.code == "invalid_value"
+            assert "as '2027-01-08T18:00:00+00:00'" in refusal.detail
+        member.commit_statements("INSERT INTO job VALUES (2, '2027-01-08T10:00:00.5+00:00'), (3, NULL)")
+        assert member.select_rows("SELECT id FROM job ORDER BY at") == [(3,), (9,), (2,)]
+
+
+def test_first_values_conflict_only_if_their_formats_differ(sqlite_url):
+    with closing(AuditedMember(sqlite_url, TABLE(""))) as member:
+        first, padded, other = (
+            member.run_statements(f"INSERT INTO job VALUES ({key}, '2027-01-08{time}')")
+            for key, time in enumerate([" 10:00:00", " 10:00:00.120", "T10:00:00"])
         )
-        member.restart()
-        member.apply_trial(member.run_incoming(("g", [("t", (4,), None, (4, value))])))
-        assert member.select_rows(f"SELECT id FROM job WHERE at = '{value}'") == [(2,), (3,), (4,)]
+        assert (have_conflict(first, padded), have_conflict(first, other)) == (False, True)
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        TABLE("DEFAULT (strftime('%Y-%m-%dT%H:%M:%fZ', 'now'))"),
+        TABLE("")
+        + TRIGGER.replace("datetime(", "strftime('%Y-%m-%dT%H:%M:%fZ', ").replace("DELETE", "INSERT"),
+    ],
+    ids=["default", "trigger"],
+)
+def test_incoming_first_value_leaves_the_format_of_the_schema_usable(sqlite_url, schema):
+    schema = schema.replace("'now');", "'now') WHERE at ISNULL;")
+    with closing(AuditedMember(sqlite_url, schema, SHARE)) as member:
+        member.apply_trial(member.run_incoming(INCOMING))
+        member.commit_statements("INSERT INTO job (id) VALUES (1)")
+        assert member.select_rows("SELECT substr(at, 11, 1), substr(at, -1) FROM job") == [("T", "Z")] * 2
 
 
 @pytest.mark.parametrize(

@@ -1,10 +1,11 @@
-"""Keeps each UUID and TIME column of a managed table in one text format (see `text_formats`).
+"""Keeps each UUID, time and timestamp column of a managed table in one text format (see `text_formats`).
 
 The candidates of a column only shrink while the adapter is open, so those that a reader finds in any snapshot
 include the format of every later value.
 """
 
 import logging
+import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -13,14 +14,17 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from msgspec import DecodeError, msgpack
 
+from dejima.backends.sqlite import timestamp_formats
 from dejima.backends.sqlite.access import get_column_type
 from dejima.backends.sqlite.schema import StoredTable
 from dejima.backends.sqlite.text_formats import (
+    CANDIDATES,
     FORMATS,
+    TIMESTAMP_FORMATS,
     ColumnName,
     Formats,
     RunQuery,
-    TimeFormat,
+    TimestampFormat,
     UuidFormat,
     get_canonical_text,
     narrow_formats,
@@ -33,6 +37,8 @@ from dejima.engine.interface import Commit
 from dejima.engine.refusals import StepError
 from dejima.errors import ConfigurationError
 from dejima.model.changes import READ, WRITE, LockSet, Row
+from dejima.model.values import InvalidValueError, canonicalize_value
+from dejima.sql.definitions import Column
 from dejima.sql.text import quote_name
 
 if TYPE_CHECKING:
@@ -41,8 +47,9 @@ if TYPE_CHECKING:
 TARGETS_PARAMETER = "dejima_target_columns"
 """Its value is a msgpack list of `Target`."""
 Target = tuple[str, str, str]
-"""The name of a UUID or time parameter, and the table and the column that store it."""
+"""The name of a UUID, time or timestamp parameter, and the table and the column that store it."""
 
+_CHOICE_BIT_COUNT = 32
 _TEXT_UUID_FORMATS = tuple(UuidFormat(*flags) for flags in product(*[(False, True)] * 3, [True]))
 _CONVERSION_SQL = {
     "uuid": "UPDATE {0} SET {1} = (SELECT printf('%.8s-%.4s-%.4s-%.4s-%s', digits, substr(digits, 9), "
@@ -63,7 +70,13 @@ class _Column(NamedTuple):
     image_index: int
     is_unique: bool
     default_formats: Formats
-    """The formats that fit a value of its DEFAULT clause."""
+    """The formats that fit a value of its DEFAULT clause, or a timestamp that a trigger assigns."""
+
+
+def get_format_type(column: Column) -> str | None:
+    """Return the key in `CANDIDATES` of a column whose declaration makes the peer check it."""
+    type_name = (get_column_type(column.declared_type) or "").removesuffix("tz")
+    return type_name if type_name in CANDIDATES and not column.is_generated else None
 
 
 class ColumnFormats:
@@ -73,45 +86,61 @@ class ColumnFormats:
         self.unlocked_choices: set[tuple[_Column, Formats]] = set()
         """For `lock_choices`. A statement may run in a thread that has no access to its trial's locks."""
         self.columns_by_table: dict[str, list[_Column]] = {}
-        self._run_query = run_query
+        self._tables, self._run_query = tables, run_query
         self._columns: dict[ColumnName, _Column] = {}
         self._linked_columns: dict[ColumnName, list[ColumnName]] = {}
         """By foreign keys, in either direction."""
+        self._committed: dict[ColumnName, Formats] = {}
+        """Empty for a column with several formats, as an earlier release or a migration may leave it."""
+        self._undecided_columns: list[_Column] = []
+        """Those with several candidates."""
         for name, table in tables.items():
-            definition = table.definition
-            unique_names = {each for index in definition.indexes if index.is_unique for each in index.columns}
-            for each in definition.columns:
-                if (type_name := get_column_type(each.declared_type)) in FORMATS and not each.is_generated:
-                    index = table.layout.columns.index(each.name)
-                    default_formats = _find_default_formats(run_query, each.default_sql, type_name)
-                    is_unique = each.name in unique_names
-                    column = _Column((name, each.name), type_name, index, is_unique, default_formats)
-                    self.columns_by_table.setdefault(name, []).append(column)
-                    self._columns[column.name] = column
-            for key in definition.foreign_keys:
+            for each in table.definition.columns:
+                if type_name := get_format_type(each):
+                    self._add_column((name, each.name), type_name)
+            for key in table.definition.foreign_keys:
                 for child, parent in zip(key.columns, key.parent_columns, strict=True):
                     self._linked_columns.setdefault((name, child), []).insert(0, (key.parent_table, parent))
                     self._linked_columns.setdefault((key.parent_table, parent), []).append((name, child))
-        self._sampled_formats: dict[ColumnName, UuidFormat | TimeFormat] = {}
-        """Of the text columns that are shared as UUIDs."""
+        self._sampled_formats: dict[ColumnName, Formats] = {}
+        """Of the text columns that are shared as UUIDs, and the shared timestamps with several formats."""
         self._shared_keys: set[ColumnName] = set()
-        self._committed = {name: FORMATS[column.type_name] for name, column in self._columns.items()}
-        """Empty for a column with several formats, as an earlier release or a migration may leave it."""
+        self._canonical_tables: set[str] = set()
+        self._reported_columns: set[ColumnName] = set()
         self._narrowed: dict[ColumnName, Formats] = {}
         """The candidates in the open trial, where they differ from `_committed`."""
-        self._undecided_columns = list(self._columns.values())
-        """Those with several candidates."""
-        self.scan_undecided_columns()
+
+    def _add_column(self, name: ColumnName, type_name: str) -> None:
+        table = self._tables[name[0]]
+        stored = next((each for each in table.definition.columns if each.name == name[1]), None)
+        if name in self._columns or stored is None or stored.is_generated:
+            return
+        if type_name == "timestamp":
+            default_formats = timestamp_formats.find_schema_formats(
+                self._run_query, table.definition, name[1]
+            )
+        else:
+            default_formats = _find_default_formats(self._run_query, stored.default_sql, type_name)
+        is_unique = any(each.is_unique and name[1] in each.columns for each in table.definition.indexes)
+        column = _Column(name, type_name, table.layout.columns.index(name[1]), is_unique, default_formats)
+        self.columns_by_table.setdefault(name[0], []).append(column)
+        self._columns[name] = column
+        self._undecided_columns.append(column)
+        formats = scan_formats(self._run_query, name, type_name)
+        if type_name == "timestamp" and any(timestamp_formats.list_trigger_values(table.definition, name[1])):
+            for written in default_formats[:1]:  # The trigger would add a second format, or always fail.
+                formats = tuple(each for each in formats if each[:2] in (written[:2], ("", "")))
+        self._set_formats(column, formats)
 
     def scan_undecided_columns(self) -> None:
         """Call this after commits that `record_commits` has not received."""
         for column in self._undecided_columns:
-            stored_formats = scan_formats(self._run_query, column.name, column.type_name)
-            self._set_formats(
-                column, tuple(each for each in self._committed[column.name] if each in stored_formats)
-            )
+            formats = self._committed[column.name]
+            self._set_formats(column, scan_formats(self._run_query, column.name, column.type_name, formats))
 
     def _set_formats(self, column: _Column, formats: Formats) -> None:
+        if column.type_name == "timestamp" and formats != TIMESTAMP_FORMATS:
+            formats = (tuple(each for each in formats if each in column.default_formats) or formats)[:1]
         self._committed[column.name] = formats
         if len(formats) <= 1:
             self._undecided_columns = [each for each in self._undecided_columns if each is not column]
@@ -121,16 +150,34 @@ class ColumnFormats:
 
     def check_installation(self, file: str, *, is_first_start: bool) -> None:
         """Refuse a column with several formats. A later start only warns, because stored data must open."""
-        for table, name in (each for each, formats in self._committed.items() if not formats):
+        for table, name in sorted(
+            self._columns.keys() - self.list_uniform_columns() - self._reported_columns
+        ):
+            self._reported_columns.add((table, name))
             type_name = self._columns[table, name].type_name
             cause = f"column {table}.{name} has {type_name.upper()} values in several text formats"
+            cause += ", counting those that its triggers write" * (type_name == "timestamp")
             columns = self._list_referential_closure((table, name))
-            sql = "; ".join(_CONVERSION_SQL[type_name].format(*map(quote_name, each)) for each in columns)
-            fix = f"declare it as TEXT, or convert it: {sql}"
+            template = _CONVERSION_SQL.get(type_name) or timestamp_formats.build_conversion(
+                self._read_first_format((table, name))
+            )
+            sql = "; ".join(template.format(*map(quote_name, each)) for each in columns)
+            alternative = "declare and share it as text" if type_name == "timestamp" else "declare it as TEXT"
+            fix = f"{alternative}, or convert it: {sql}"
             if is_first_start:
                 raise ConfigurationError(file, "database", cause, fix)
             fix = f"put this into migration.sql, and run `dejima reconfigure`: {sql}"
             logger.warning("mixed_column_formats", extra={"cause": cause, "fix": fix})
+
+    def _read_first_format(self, name: ColumnName) -> TimestampFormat:
+        """For a column with several formats, return that of its schema, or else of its first timestamp."""
+        table, column = map(quote_name, name)
+        formats = self._columns[name].default_formats
+        sql = f"SELECT {column} FROM {table} WHERE {column} GLOB '????-??-??[ T]??:??*' LIMIT 1"
+        for (value,) in self._run_query(sql):
+            formats += narrow_formats(TIMESTAMP_FORMATS, value, "timestamp")
+        known = (each for each in formats if isinstance(each, TimestampFormat) and each.separator)
+        return next(known, timestamp_formats.CANONICAL_FORMAT)
 
     def _list_referential_closure(self, name: ColumnName) -> list[ColumnName]:
         """Return `name` and each column that foreign keys connect it to. All must keep equal texts."""
@@ -142,9 +189,12 @@ class ColumnFormats:
         return names
 
     def register_views(self, views: Iterable["SharedView"]) -> None:
-        """Make the putbacks of `views` receive each UUID outside a key in the format of its base column."""
+        """Make the putbacks of `views` receive each value outside a key in the format of its base column."""
         for view in views:
+            self._canonical_tables.update(timestamp_formats.list_canonical_tables(view))
             for index, (name, column_type) in enumerate(view.shared_table.columns.items()):
+                if column_type is ColumnType.TIMESTAMP:
+                    self._register_timestamp(view, index, is_key=name in view.shared_table.key)
                 sources = view.column_sources.base_columns[index] if column_type is ColumnType.UUID else ()
                 if name in view.shared_table.key:
                     self._shared_keys.update(sources)
@@ -153,17 +203,53 @@ class ColumnFormats:
                         self._sample_text_column(min(sources))
                     view.text_formats[index] = partial(self._format_shared_uuid, min(sources))
 
+    def _register_timestamp(self, view: "SharedView", index: int, *, is_key: bool) -> None:
+        """A shared timestamp is checked whatever the declared type of its base columns."""
+        sources = sorted(view.column_sources.base_columns[index])
+        for name in sources:
+            self._add_column(name, "timestamp")
+        columns = [self._columns[name] for name in sources if name in self._columns]
+        columns = [column for column in columns if column.type_name == "timestamp"]
+        for column in columns:
+            if not self._committed[column.name]:
+                self._sampled_formats[column.name] = (self._read_first_format(column.name),)
+        if columns and not is_key:
+            view.text_formats[index] = partial(self._format_shared_timestamp, columns)
+
+    def _format_shared_timestamp(self, columns: list[_Column], text: str) -> str:
+        """For a column without values, choose the format in which the member most likely writes."""
+        formats = next(filter(None, map(self._find_timestamp_formats, columns)), ())
+        table, name = columns[0].name
+        if not (
+            formats
+            or table in self._canonical_tables
+            or timestamp_formats.needs_canonical_format(self._tables[table].definition, name)
+        ):
+            names = (each for each in self._list_related_columns(columns[0]) if self._has_timestamps(each))
+            formats = next(map(self._get_formats, names), ())
+        is_canonical = not formats or formats[0] == timestamp_formats.CANONICAL_FORMAT
+        return text if is_canonical else formats[0].format_value(text)
+
+    def _has_timestamps(self, name: ColumnName) -> bool:
+        return any(each[0] for each in self._get_formats(name))
+
+    def _find_timestamp_formats(self, column: _Column) -> Formats:
+        """Return the candidates of `column` with the preferred one first, or none if nothing suggests one."""
+        if not self._has_timestamps(column.name):
+            return self._sampled_formats.get(column.name, column.default_formats)
+        return self._get_formats(column.name)
+
     def _format_shared_uuid(self, name: ColumnName, text: str) -> str:
         """A text column, such as Django's `char(32)`, is not checked. A sample at the start decides."""
         if name in self._columns:
             return str(self._format_value(self._columns[name], text))
-        return self._sampled_formats.get(name, FORMATS["uuid"][0]).format_value(text)
+        return self._sampled_formats.get(name, FORMATS["uuid"])[0].format_value(text)
 
     def _sample_text_column(self, name: ColumnName) -> None:
         for each in (name, *self._linked_columns.get(name, ())):
             formats = sample_formats(self._run_query, each, "uuid", _TEXT_UUID_FORMATS)
             if 0 < len(formats) < len(_TEXT_UUID_FORMATS):
-                self._sampled_formats.setdefault(name, formats[0])
+                self._sampled_formats.setdefault(name, formats)
 
     def convert_parameters(self, parameters: dict[str, Any]) -> dict[str, Any]:
         """Return `parameters` with each one that `TARGETS_PARAMETER` names in the format of its column."""
@@ -176,6 +262,11 @@ class ColumnFormats:
 
     def _format_value(self, column: _Column, value: Any) -> Any:
         """Among several candidates, choose that of the default, or of a related column for its joins."""
+        if column.type_name == "timestamp":
+            with suppress(InvalidValueError):
+                for each in self._find_timestamp_formats(column):
+                    return each.format_value(canonicalize_value(value, ColumnType.TIMESTAMP))
+            return value
         if (text := get_canonical_text(value, column.type_name)) is None:
             return value
         formats = self._get_formats(column.name)
@@ -214,17 +305,19 @@ class ColumnFormats:
                 self._narrowed[column.name] = formats
 
     def lock_choices(self) -> None:
-        """Make concurrent trials conflict unless they choose the same candidate. A refusal only reads."""
+        """Make concurrent trials conflict unless they choose the same candidate. A refusal only reads.
+
+        Each bit of the candidate's hash writes the key of its value, and reads that of the other value.
+        """
         while self.unlocked_choices:
             column, chosen = self.unlocked_choices.pop()
             table, name = column.name
-            candidates = enumerate(FORMATS[column.type_name])
-            self.on_locks(
-                {
-                    (table, "format", name, index): WRITE if each in chosen else READ
-                    for index, each in candidates
-                }
-            )
+            locks: LockSet = {(table, "format", name, n): READ for n in range(2 * _CHOICE_BIT_COUNT)}
+            for each in chosen:
+                digest = zlib.crc32(repr(each[:2] if column.type_name == "timestamp" else each).encode())
+                for bit in range(_CHOICE_BIT_COUNT):
+                    locks[table, "format", name, 2 * bit + (digest >> bit & 1)] = WRITE
+            self.on_locks(locks)
 
     def record_replay(self, operations: Sequence[Operation]) -> None:
         """Follow the `operations` of earlier trials, on which the open one builds."""
@@ -260,7 +353,7 @@ def _narrow_by_rows(formats: Formats, column: _Column, operations: Iterable[Oper
 
 def _check_mixed_column(column: _Column, old_value: object, value: object) -> None:
     """Its unique index would not find an equal value in another format, so only a conversion may write it."""
-    text = get_canonical_text(value, column.type_name)
+    text = get_canonical_text(value, column.type_name)  # None for a timestamp.
     if column.is_unique and text not in (None, get_canonical_text(old_value, column.type_name)):
         detail = f"convert the values of {'.'.join(column.name)} to one format, and restart the peer"
         raise StepError("invalid_value", "a unique column has values in several text formats", detail)

@@ -12,9 +12,9 @@ import apsw
 from dejima.backends.sqlite.backend import SqliteBackend
 from dejima.backends.sqlite.connection import open_writer
 from dejima.backends.sqlite.damage import check_marked_database, is_corruption, is_marked, mark_corrupt
+from dejima.backends.sqlite.guards import has_guards, install_guards
 from dejima.backends.sqlite.store import BlockedWriteError
 from dejima.backends.sqlite.table_images import install_sqlite_image, read_sqlite_tables
-from dejima.backends.sqlite.timestamp_formats import TimestampFormatTracker
 from dejima.config.model import Alliance, PeerConfig, Retention
 from dejima.engine import waiting
 from dejima.engine.adapter import Adapter
@@ -47,6 +47,7 @@ class SqliteDatabase(Adapter):
     def __init__(
         self, connection: apsw.Connection, filename: str, alliance: Alliance, config: PeerConfig
     ) -> None:
+        is_first_start = not has_guards(connection)
         backend = SqliteBackend(connection, filename, config, alliance.settings)
         super().__init__(backend, alliance, config)
         self.connection = connection
@@ -54,8 +55,12 @@ class SqliteDatabase(Adapter):
         self._path = Path(filename)
         self.sqlite_store = backend.store
         self._sqlite = backend
-        self._timestamp_formats = TimestampFormatTracker(self.views.values(), backend)
         backend.formats.register_views(self.views.values())
+        try:
+            backend.formats.check_installation(config.file, is_first_start=is_first_start)
+        except ConfigurationError:  # The member must be able to convert the column.
+            install_guards(connection, (), config.name)
+            raise
         backend.formats.on_locks = lambda locks: merge_locks(self._executor.locks, locks)
         self._apply_problem = ""
         if connection.pragma("encoding") == "UTF-8":
@@ -101,7 +106,6 @@ class SqliteDatabase(Adapter):
 
     def apply_commits(self, commits: Sequence[Commit], position: int, now: float) -> None:
         self._repeat_while_blocked(partial(super().apply_commits, commits, position, now))
-        self._timestamp_formats.record_commits(commits)
         self._sqlite.formats.record_commits(commits)
 
     def apply_migration(self, commit: Commit, position: int, now: float) -> None:
@@ -193,7 +197,6 @@ class SqliteDatabase(Adapter):
         """Call this after replacing the contents of `connection`, as a simulated restart does."""
         self._sqlite.reload_state()
         with suppress(StepError):  # After a schema change, the adapter is opened again.
-            self._timestamp_formats.scan_empty_columns()
             self._sqlite.formats.scan_undecided_columns()
         for totals in self._totals:
             totals.forget_groups()

@@ -14,11 +14,18 @@ import apsw
 from dejima.backends.sqlite.access import InspectedStatement, Inspector
 from dejima.backends.sqlite.casts import check_casts
 from dejima.backends.sqlite.client_state import ClientState
+from dejima.backends.sqlite.column_formats import get_format_type
 from dejima.backends.sqlite.connection import STATEMENT_ERRORS, open_connection, translate_error
 from dejima.backends.sqlite.parameters import order_parameters
 from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
-from dejima.backends.sqlite.text_formats import FORMATS, ColumnName, Formats, sample_formats
-from dejima.backends.sqlite.timestamp_formats import TimestampFormat, sample_format
+from dejima.backends.sqlite.text_formats import (
+    CANDIDATES,
+    TIMESTAMP_FORMATS,
+    ColumnName,
+    Formats,
+    sample_formats,
+)
+from dejima.backends.sqlite.timestamp_formats import find_schema_formats
 from dejima.backends.sqlite.triggers import (
     VIEW_WRITE_FUNCTION,
     SharedViews,
@@ -65,7 +72,7 @@ class SqliteReader:
         self._peer = peer
         self.catalog = catalog
         self.uniform_columns = uniform_columns
-        """The UUID and TIME columns that the writer keeps in one text format."""
+        """The columns that the writer keeps in one text format."""
         self._undefined_views = dict(shared_views)
         self._deadline = math.inf
         self._is_canceled = False
@@ -79,8 +86,7 @@ class SqliteReader:
         self._get_query = lru_cache(256)(self._resolve_query)
         self._lift_literals = LiteralLifter(catalog).lift_literals
         self._cursor = self._connection.cursor()
-        self._timestamp_formats: dict[tuple[str, str], TimestampFormat] = {}
-        self._text_formats: dict[ColumnName, Formats] = {}
+        self._text_formats: dict[tuple[ColumnName, str], Formats] = {}
         self._schema_version = self._connection.pragma("schema_version")
         self._wal_filename = self._connection.filename_wal
         self._snapshot_cursor: apsw.Cursor | None = None
@@ -115,7 +121,6 @@ class SqliteReader:
         self._connection.execute("SELECT 1 FROM sqlite_schema LIMIT 1").fetchall()  # Reloads the schema.
         self._get_statement.cache_clear()
         self._get_query.cache_clear()
-        self._timestamp_formats.clear()
         self._text_formats.clear()
         self._schema_version = version
         return True
@@ -185,24 +190,27 @@ class SqliteReader:
             raise self.build_error(error) from None
         return StatementResult(inspected.columns, [], 0, inspected.column_types)
 
-    def find_timestamp_format(self, table: str, column: str) -> TimestampFormat | None:
-        """Return how `column` spells its timestamps, if that is known."""
-        if (table, column) in self._timestamp_formats:
-            return self._timestamp_formats[table, column]
-        start_time, definition = time.thread_time(), self.catalog.tables.get(table)
-        found = sample_format(self.stream_rows, table, column, definition)
-        if found and time.thread_time() - start_time > _MAX_REPEATED_SAMPLE_SECONDS:
-            self._timestamp_formats[table, column] = found
-        return found
+    def find_timestamp_formats(self, column: ColumnName) -> Formats:
+        """Return the candidates for the format of `column`, or none if it is unknown or there are several."""
+        table = self.catalog.tables.get(column[0])
+        for each in table.columns if table and column not in self.uniform_columns else ():
+            if each.name == column[1] and get_format_type(each) == "timestamp":
+                return ()
+        if (formats := self.find_text_formats(column, "timestamp")) != TIMESTAMP_FORMATS:
+            return formats
+        return find_schema_formats(self.stream_rows, table, column[1]) if table else ()
 
     def find_text_formats(self, column: ColumnName, type_name: str) -> Formats:
-        """Return the candidates for the format of a UUID or TIME `column`."""
-        if column in self._text_formats:
-            return self._text_formats[column]
+        """Return the candidates for the format of `column`, whose values have `type_name`."""
+        if (column, type_name) in self._text_formats:
+            return self._text_formats[column, type_name]
         start_time = time.thread_time()
         formats = sample_formats(self.stream_rows, column, type_name)
-        if formats != FORMATS[type_name] and time.thread_time() - start_time > _MAX_REPEATED_SAMPLE_SECONDS:
-            self._text_formats[column] = formats
+        if (
+            formats != CANDIDATES[type_name]
+            and time.thread_time() - start_time > _MAX_REPEATED_SAMPLE_SECONDS
+        ):
+            self._text_formats[column, type_name] = formats
         return formats
 
     def avoids_scan(self, sql: str, **parameters: str) -> bool:

@@ -16,9 +16,16 @@ from msgspec import Struct, msgpack
 from dejima.backends.sqlite.collations import TIME_COLLATION, UUID_COLLATION
 from dejima.backends.sqlite.column_formats import TARGETS_PARAMETER, Target
 from dejima.backends.sqlite.syntax import SQLITE_SYNTAX
-from dejima.backends.sqlite.text_formats import FORMATS, REFUSAL_FUNCTION, ColumnName, get_canonical_text
+from dejima.backends.sqlite.text_formats import (
+    FORMATS,
+    REFUSAL_FUNCTION,
+    ColumnName,
+    Formats,
+    TimestampFormat,
+    get_canonical_text,
+)
 from dejima.backends.sqlite.timestamp_comparisons import rewrite_timestamp_comparisons
-from dejima.backends.sqlite.timestamp_formats import NATIVE_FORMAT, TimestampFormat
+from dejima.backends.sqlite.timestamp_formats import NATIVE_FORMAT
 from dejima.config.model import ColumnType
 from dejima.engine.interface import Reader
 from dejima.frontends.sqlite_sessions.arithmetic import rewrite_arithmetic
@@ -84,7 +91,8 @@ class Use(NamedTuple):
     """The context of one occurrence of a parameter."""
 
     type_name: str | None = None
-    format: TimestampFormat | None = None
+    formats: Formats = ()
+    """Of the timestamps in `columns`, if known. A comparison has each padding that they may have."""
     is_compared: bool = False
     needs_collation: bool = False
     """No spelling of a timestamp compares by value here."""
@@ -102,6 +110,28 @@ class Use(NamedTuple):
     """SQLite would order the text of a decimal after every number here."""
     is_compared_output: bool = False
     """It would do so with the column of a derived table, which may also be stored with all its digits."""
+    precedes_equal_values: bool | None = None
+    """See `Description.range_boundaries`."""
+
+    def bind_value(self, value: Any, type_name: str, *, may_expand: bool) -> "Binding":
+        """A compared timestamp may have several texts, which differ in their trailing zeros."""
+        binding = Binding(self.convert_value(value, type_name), self.get_collation(type_name))
+        if (
+            binding.collation
+            or not self.is_compared
+            or type_name not in TEMPORAL_TYPES
+            or self.type_name == "date"
+        ):
+            return binding
+        with suppress(InvalidValueError):
+            instant = canonicalize_value(value, ColumnType.TIMESTAMP) if type(value) is str else None
+            if instant and len(texts := sorted({each.format_value(instant) for each in self.formats})) > 1:
+                if self.precedes_equal_values is not None:
+                    return Binding(texts[0 if self.precedes_equal_values else -1])
+                if may_expand and (self.is_listed or self.is_in_equality):
+                    return Binding(binding.value, alternatives=texts)
+                return Binding(binding.value, _COLLATION)
+        return binding
 
     def get_collation(self, type_name: str) -> str | None:
         """Return the collation that a value of `type_name` needs here. No index serves it."""
@@ -136,8 +166,8 @@ class Use(NamedTuple):
             instant: str = canonicalize_value(value, ColumnType.TIMESTAMP)
             if self.type_name == "date" and (instant.endswith(_MIDNIGHT_SUFFIX) or not self.is_compared):
                 return instant.partition("T")[0]
-            if self.format:
-                return self.format.format_value(instant)
+            if self.formats:
+                return self.formats[0].format_value(instant)
             if value.endswith("Z") and self.type_name in TEMPORAL_TYPES:
                 return instant  # A whole second with Z would sort after its fractions.
             if self.type_name in TEMPORAL_TYPES:
@@ -239,24 +269,27 @@ class ParameterBinder(Struct, frozen=True):
         """
         parameters, texts = statement.parameters.copy(), dict[str, list[str]]()
         collations, targets = set[str](), list[Target]()
+        may_expand, has_alternatives = len(type_names) <= _MAX_EXPANDED_VALUE_COUNT, False
         for name, type_name in type_names.items():
             uses = self.uses.get(name) or [Use()]
             bindings = [
                 resolved.get((name, use))
-                or Binding(use.convert_value(parameters[name], type_name), use.get_collation(type_name))
+                or use.bind_value(parameters[name], type_name, may_expand=may_expand)
                 for use in uses
             ]
+            has_column_format = type_name in FORMATS or type_name in TEMPORAL_TYPES
             parameters[name] = bindings[0].value
             for index, (use, (value, collation, alternatives)) in enumerate(zip(uses, bindings, strict=True)):
-                has_first_target = type_name not in FORMATS or use.target == uses[0].target
+                has_first_target = not has_column_format or use.target == uses[0].target
                 is_first_value = has_first_target and repr(value) == repr(bindings[0].value)
                 parameters[own_name := name if is_first_value else _get_use_name(name, index)] = value
-                if use.target and type_name in FORMATS:
+                if use.target and has_column_format:
                     targets.append((own_name, *use.target))
                 if use.is_compared_output and type_name == "decimal" and _is_long_decimal(value):
                     texts.setdefault(name, []).append(_LONG_DECIMAL_REFUSAL)
                     continue
                 if alternatives:
+                    has_alternatives = True
                     prefix = _get_use_name(name, index) + _ALTERNATIVE_INFIX
                     names = [f"{prefix}{number}" for number in range(len(alternatives))]
                     parameters.update(zip(names, alternatives, strict=True))
@@ -276,7 +309,7 @@ class ParameterBinder(Struct, frozen=True):
             sql = replace_parameters(
                 sql, SQLITE_SYNTAX, lambda name: next(remaining.get(name, iter(())), f":{name}")
             )
-            sql = _replace_list_equalities(sql) if resolved else sql
+            sql = _replace_list_equalities(sql) if has_alternatives else sql
             for collation in sorted(collations):
                 sql = rewrite_timestamp_comparisons(sql, collation)
         return Statement(sql, parameters, statement.expected_row_count)
@@ -318,15 +351,19 @@ def create_binder(
     sqlite_reader = cast("SqliteReader", reader)
 
     @cache
-    def find_format(column: StoredColumn) -> TimestampFormat | None:
-        return NATIVE_FORMAT if column == DATETIME_RESULT else sqlite_reader.find_timestamp_format(*column)
+    def find_formats(column: StoredColumn) -> Formats:
+        return (NATIVE_FORMAT,) if column == DATETIME_RESULT else sqlite_reader.find_timestamp_formats(column)
 
     def describe_use(name: str, is_temporal: bool) -> Use:
         type_name, is_compared = split.parameter_types.get(name), name in split.compared_parameters
         columns = split.parameter_columns.get(name) or split.derived_target_columns.get(name, set())
-        formats = set(map(find_format, columns)) if is_temporal else set()
-        found = formats.pop() if len(formats) == 1 else None
-        is_ordered = found is not None and (found.suffix != "Z" or found.min_fraction_digit_count > 0)
+        candidates = list(map(find_formats, sorted(columns))) if is_temporal else []
+        found = candidates[0][:1] if candidates else ()
+        if not all(candidates) or len({each[0][:2] for each in candidates}) > 1:
+            found = ()
+        is_ordered = bool(found) and cast(TimestampFormat, found[0]).is_ordered
+        if is_compared and found:
+            found = tuple(cast(TimestampFormat, found[0]).list_paddings())
         needs_collation = name in split.derived_parameters or (is_compared and not is_ordered)
         return Use(
             type_name,
@@ -343,6 +380,7 @@ def create_binder(
             min(columns) if columns and not is_compared else None,
             name in split.unconverted_parameters or (is_compared and not columns),
             name in split.unconverted_output_parameters,
+            split.range_boundaries.get(name),
         )
 
     uses = {

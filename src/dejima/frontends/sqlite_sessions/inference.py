@@ -49,6 +49,8 @@ class Description(Struct, frozen=True):
     """Those in a column of a derived table."""
     range_parameters: set[str] = set()
     """Those in a comparison by order, such as `<` or BETWEEN."""
+    range_boundaries: dict[str, bool] = {}
+    """For a parameter that bounds a range, whether the boundary precedes the values that equal it."""
     division_parameters: set[str] = set()
     """Those in a division of decimals."""
     untyped_division_parameters: set[str] = set()
@@ -201,6 +203,13 @@ def _describe_parameter(placeholder: exp.Expr, resolver: TypeResolver, descripti
             description.equality_parameters.add(name)
         if isinstance(predicate, exp.LT | exp.LTE | exp.GT | exp.GTE | exp.Between):
             description.range_parameters.add(name)
+            side = placeholder.arg_key if placeholder.parent is predicate else None
+            if isinstance(predicate, exp.Between):
+                description.range_boundaries.update({name: side == "low"} if side in ("low", "high") else {})
+            elif side:
+                description.range_boundaries[name] = isinstance(predicate, exp.GTE | exp.LT) == (
+                    side != "this"
+                )
     elif not description.parameter_columns[name] and placeholder.find_ancestor(exp.CTE, exp.From, exp.Join):
         description.derived_parameters.add(name)
         if isinstance(_find_enclosing_value(placeholder).parent, exp.Select | exp.Tuple):
