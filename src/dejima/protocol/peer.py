@@ -62,6 +62,10 @@ class Peer(PeerAssembly):
         """Tell by which clock the database expires results, unless it is the wall time."""
         self._digest_store.read_retention_time = read_time
 
+    def set_connection_counter(self, count_connections: Callable[[], int]) -> None:
+        """`count_connections` returns those of the SQL port, in all processes."""
+        self._sessions.pool_limiter.count_connections = count_connections
+
     def set_late_outcome_listener(self, listener: ReplyCallback) -> None:
         """Reply to `listener` with the outcome of each write that a client was told is `pending`."""
         self._transactions.on_late_outcome = listener

@@ -18,6 +18,7 @@ from dejima.config.model import PeerConfig
 from dejima.engine.reconfigurable_database import ManagedDatabase
 from dejima.errors import ConfigurationError, DejimaError
 from dejima.frontends.certificate import replace_client_key
+from dejima.frontends.http.connection import HttpConnection
 from dejima.frontends.server import ClientApis
 from dejima.protocol.membership.installation import get_migration_file, is_applied
 from dejima.protocol.membership.plan import Files, describe_records, needs_switch
@@ -103,6 +104,12 @@ def _install_files(
             raise
         database.run_procedure(peer.install_files(describe_records(state.groups, files), state))
         peer.reconfiguration.reload_files(files)
+
+
+def _count_sql_connections(apis: ClientApis, workers: WorkerPool | None) -> int:
+    connections = (each for listener in apis.listeners for each in listener.authenticated_connections)
+    own_count = sum(not isinstance(each, HttpConnection) for each in connections)
+    return own_count + (workers.count_sql_connections() if workers else 0)
 
 
 async def start_peer(
@@ -205,6 +212,7 @@ async def start_peer(
         )
         resources.push_async_callback(workers.close)
         storage.open_listeners.append(workers.publish_state)
+    peer.set_connection_counter(partial(_count_sql_connections, apis, workers))
 
     async def drain() -> None:
         if workers is not None:

@@ -62,6 +62,10 @@ class ClientRequests:
         """See `Admission.check_session`."""
         return self._transactions.admission.check_session(template)
 
+    def is_session_shared(self, template: int) -> bool:
+        """Return whether all recent interactive transactions with `template` were shared writes."""
+        return bool(self._transactions.admission.list_routes(template))
+
     def _report_unreadable_key(self, transaction: Transaction) -> None:
         """The database may hold a commit of the key, so a refusal could be false."""
         self._release_session(transaction)

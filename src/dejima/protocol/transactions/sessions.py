@@ -15,13 +15,14 @@ from dejima.protocol.interface import Captured, ReplyCallback
 from dejima.protocol.job_queue import JobQueue
 from dejima.protocol.membership.view import MembershipView
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.refusals import create_conflict_refusal
+from dejima.protocol.refusals import create_conflict_refusal, create_overload_refusal
 from dejima.protocol.sequencer.history import CommitHistory
 from dejima.protocol.sequencer.locks import PEER_LOCK, LockOwner, LockTable, Rank
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.admission import compute_session_template
 from dejima.protocol.transactions.clients import ClientRequests
 from dejima.protocol.transactions.conflict_ages import ConflictAges, LostAge
+from dejima.protocol.transactions.pool_limiter import PoolLimiter
 from dejima.protocol.transactions.reservations import Reservation, Reservations
 from dejima.protocol.transactions.transaction import Transaction
 from dejima.protocol.trial_runner import Evaluation, TrialRunner, Wait
@@ -95,6 +96,7 @@ class Sessions:
 
     def __post_init__(self) -> None:
         self._ages = ConflictAges(self._clock)
+        self.pool_limiter = PoolLimiter(self._membership_view, self._clock, self._outbox, self._runner)
         self.open_sessions: dict[int, Session] = {}
         self._session_ids = count(1)
         self._conflict = Outcome(Status.OVERLOADED, error=create_conflict_refusal(self._membership_view.name))
@@ -109,6 +111,7 @@ class Sessions:
             session_id,
         )
         self.open_sessions[session_id] = Session(rank, on_abort)
+        self.pool_limiter.session_count += 1
         return session_id
 
     def acquire_statement_locks(
@@ -156,6 +159,7 @@ class Sessions:
         session = self.open_sessions.pop(session_id)
         self._end_database_transaction(session)
         if session.is_aborted:
+            self.pool_limiter.session_count -= 1
             self._outbox.reply(reply, self._conflict)
             return
         if captured is None or session.statements:
@@ -170,7 +174,9 @@ class Sessions:
             transaction.may_queue, transaction.max_step_count = False, 1
         transaction.session_templates = session.templates
         transaction.has_inherited_age = session.inherited_age is not None
-        transaction.on_end = partial(self._handle_end, session, session.held_locks, bool(captured.operations))
+        transaction.on_end = partial(
+            self._handle_end, session, session.held_locks, bool(captured.operations), self._clock.now
+        )
         if session.reservation is not None:
             transaction.on_proposal = partial(self._reservations.handle_proposal, session.reservation)
             transaction.may_queue, transaction.max_step_count = False, 1
@@ -182,8 +188,10 @@ class Sessions:
         self._clients.submit_transaction(transaction, timeout_seconds, reply, refusal)
 
     def _handle_end(
-        self, session: Session, locks: LockSet, has_writes: bool, outcome: Outcome | None
+        self, session: Session, locks: LockSet, has_writes: bool, commit_time: float, outcome: Outcome | None
     ) -> None:
+        self.pool_limiter.session_count -= 1
+        self.pool_limiter.record_commit(self._clock.now - commit_time)
         if session.reservation and has_writes and outcome is not None and outcome.status is Status.COMMITTED:
             self._reservations.handle_commit(session.reservation)
         self._end_reservation(session)
@@ -201,6 +209,7 @@ class Sessions:
 
     def close_session(self, session_id: int) -> None:
         if (session := self.open_sessions.pop(session_id, None)) is not None:
+            self.pool_limiter.session_count -= 1
             if session.inherited_age is not None:
                 session.inherited_age.is_taken = False  # It has only read the row, or rolled back.
             self._end_session(session)
@@ -229,11 +238,21 @@ class Sessions:
     def _admit_locks(self, session: Session, locks: LockSet) -> bool:
         """Return False, and refuse the request, if the write that needs `locks` is beyond the limits."""
         if (template := compute_session_template(session.templates, locks)) is not None:
-            if refusal := self._clients.check_session(template):
+            if refusal := self._clients.check_session(template) or self._check_pools(session, template):
                 self._finish_request(session, Outcome(refusal.status, error=refusal))
                 return False
             session.templates += (template,)
         return True
+
+    def _check_pools(self, session: Session, template: int) -> Refusal | None:
+        """Refuse only at the first write that is known to be shared, so that little work is lost."""
+        limiter, is_shared = self.pool_limiter, self._clients.is_session_shared
+        if limiter.session_count <= limiter.max_session_count:
+            return None
+        if not is_shared(template) or any(map(is_shared, session.templates)):
+            return None
+        limiter.record_refusal()
+        return create_overload_refusal(self._membership_view.name)
 
     def _try_locks(self, session: Session) -> bool:
         """Return True, without a reply, if the locks of the session's request are granted and valid."""

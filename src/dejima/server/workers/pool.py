@@ -119,6 +119,9 @@ class WorkerPool:
         if self._launch.has_sql_workers or self._max_trial_count:
             self._publish_adapter()
 
+    def count_sql_connections(self) -> int:
+        return sum(self._counters.sql_connection_counts)
+
     def revoke_readiness(self) -> None:
         """Make the workers answer no more reads, because the peer is stopping."""
         self._is_stopping = True
