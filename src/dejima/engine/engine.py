@@ -51,7 +51,6 @@ class Engine:
     def analyze_shares(self) -> None:
         """Run now the analyses that would otherwise delay the first write of each share."""
         for view in self.views.values():
-            _ = view.column_sources
             self._predictor.partial_inputs.analyze_putback(view)
 
     def run_trial(self, steps: Sequence[Step], base: Sequence[Any] = ()) -> Trial:

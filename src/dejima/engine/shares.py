@@ -22,7 +22,6 @@ from dejima.rules.putbacks.form import Change, Putback
 from dejima.rules.putbacks.tables import BaseTable
 from dejima.rules.putbacks.triggers import Volatility, find_volatility
 from dejima.rules.rows import build_getter
-from dejima.rules.views.columns import ColumnSources, find_column_sources
 from dejima.rules.views.plan import ViewPlan, compile_view
 from dejima.rules.views.syntax import UnsupportedViewError
 from dejima.rules.views.visibility import Cell, list_hiding_cells
@@ -48,6 +47,7 @@ class SharedView:
         self.label = f"{share.group}.{share.table}"
         self.shared_table = shared_table
         self.plan = plan
+        self.column_sources = plan.column_sources
         self.putback = putback
         self.prepared_putback = prepared_putback
         self.reject_checks: tuple[RejectCheck, ...] = ()
@@ -74,10 +74,6 @@ class SharedView:
         self._execute_rule, self._lock_query = executor.execute_rule, executor.lock_query
         self._parameter_names = [f"k{index}" for index in range(len(shared_table.key))]
         self._get_lookup_sql = cache(plan.build_lookup_sql)
-
-    @cached_property
-    def column_sources(self) -> ColumnSources:
-        return find_column_sources(self.plan.sql, self.shared_table, self._catalog)
 
     @cached_property
     def filter_columns(self) -> list[Cell]:

@@ -11,7 +11,8 @@ from dejima.engine.jobs import Procedure, RunTrials
 from dejima.model.changes import Row, RowChange
 from dejima.model.transactions import Statement
 from dejima.protocol.membership.key_queue import CHUNK_ROW_COUNT
-from dejima.rules.views.columns import ColumnSources, find_column_sources
+from dejima.rules.views.column_sources import ColumnSources
+from dejima.rules.views.columns import find_column_sources
 from dejima.sql.definitions import Index
 from dejima.sql.dialect import Dialect
 from dejima.sql.tokens import split_words

@@ -2,55 +2,21 @@
 
 from collections.abc import Sequence
 
-from msgspec import Struct
-
 from dejima.config.model import SharedTable
+from dejima.rules.views.column_sources import ColumnSources, trace_column_sources
 from dejima.rules.views.lineage import trace_query
 from dejima.rules.views.plan import ViewPlan, find_output_indexes
 from dejima.rules.views.query import resolve_query
 from dejima.rules.views.syntax import parse_select
 from dejima.sql.catalog import Catalog
-from dejima.sql.expressions.source_text import render_sql
-from dejima.sql.text import quote_name
 from dejima.sql.tree import exp
-
-
-class ColumnSources(Struct, frozen=True):
-    base_columns: tuple[frozenset[tuple[str, str]], ...]
-    """For each shared column, the (table, column) pairs that its expression reads."""
-    key_signature: frozenset[tuple[str, ...]]
-    """Two views with the same signature give a base row the same key. It is empty if that is unknown."""
-    row_clauses: tuple[tuple[str, str], ...]
-    """A table, and the FROM and WHERE clauses that select its row for the key `:k0`, `:k1` and so on."""
-    has_filter: bool
-    """A condition or a join selects the rows of the view."""
 
 
 def find_column_sources(sql: str, shared_table: SharedTable, catalog: Catalog) -> ColumnSources:
     """Analyze the view `sql`, which `compile_view` has accepted."""
-    dialect, key = catalog.dialect, shared_table.key
-    query = resolve_query(parse_select(sql, dialect)[0], catalog)
-    indexes, lineages = find_output_indexes(query, shared_table), list(trace_query(query))
-    signature, row_clauses = set(), []
-    for lineage in lineages:
-        outputs = [output for name in key if (output := lineage.outputs[indexes[name]])]
-        aliases = {column.table for output in outputs for column in output.find_all(exp.Column)}
-        if len(outputs) == len(key) and aliases == {lineage.alias}:
-            signature.add((lineage.table, *(output.transform(_remove_qualifier).sql() for output in outputs)))
-            tests = (f"({render_sql(output, dialect)}) = :k{index}" for index, output in enumerate(outputs))
-            source = f"{dialect.quote_table(lineage.table)} AS {quote_name(lineage.alias)}"
-            row_clauses.append((lineage.table, f"FROM {source} WHERE {' AND '.join(tests)}"))
-    base_columns = tuple(
-        frozenset(
-            (lineage.table, column.name)
-            for lineage in lineages
-            for column in (lineage.outputs[index] or exp.Null()).find_all(exp.Column)
-            if column.table == lineage.alias
-        )
-        for index in indexes.values()
-    )
-    has_filter = any(lineage.conditions or len(lineage.inner_sources) > 1 for lineage in lineages)
-    return ColumnSources(base_columns, frozenset(signature), tuple(row_clauses), has_filter)
+    query = resolve_query(parse_select(sql, catalog.dialect)[0], catalog)
+    indexes = find_output_indexes(query, shared_table)
+    return trace_column_sources(query, indexes, shared_table.key, catalog.dialect)
 
 
 def find_key_columns(plan: ViewPlan, key: Sequence[str], table: str, catalog: Catalog) -> dict[str, str]:
@@ -66,7 +32,3 @@ def find_key_columns(plan: ViewPlan, key: Sequence[str], table: str, catalog: Ca
         if lineage.table == table and len(columns) == len(key):
             return columns
     return {}
-
-
-def _remove_qualifier(node: exp.Expr) -> exp.Expr:
-    return exp.column(node.name) if isinstance(node, exp.Column) else node

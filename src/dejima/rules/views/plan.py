@@ -14,6 +14,7 @@ from dejima.config.model import ColumnType, SharedTable
 from dejima.errors import ConfigurationError
 from dejima.rules.views.aggregates import Aggregation, plan_aggregation
 from dejima.rules.views.clock import find_time_inputs
+from dejima.rules.views.column_sources import ColumnSources, trace_column_sources
 from dejima.rules.views.comparisons import Comparisons
 from dejima.rules.views.determinism import check_determinism
 from dejima.rules.views.differences import filter_operands
@@ -69,6 +70,7 @@ class ViewPlan(Struct):
     branches: list[Branch]
     dependencies: list[Dependency]
     """Empty if there are `branches`."""
+    column_sources: ColumnSources
     row_tables: frozenset[str] = frozenset()
     """The tables whose rows the view's key identifies."""
     output_columns: frozenset[tuple[str, str]] = frozenset()
@@ -130,13 +132,13 @@ def compile_view(
         inspector.check_view(text, tree, query)
     except UnsupportedViewError as error:
         raise ConfigurationError(file, key, error.cause, error.fix) from None
-    inspector.coerce_outputs(query)
     indexes = find_output_indexes(query, shared_table)
+    column_sources = trace_column_sources(query, indexes, shared_table.key, catalog.dialect)
+    inspector.coerce_outputs(query)
     columns = tuple(shared_table.columns)
     scan_sql = _select_columns(text, columns)
-    plan = ViewPlan(
-        catalog.dialect, text, columns, scan_sql, _plan_branches(query, list(indexes.values()), catalog), []
-    )
+    branches = _plan_branches(query, list(indexes.values()), catalog)
+    plan = ViewPlan(catalog.dialect, text, columns, scan_sql, branches, [], column_sources)
     if plan.branches:
         plan.has_unique_key = _has_unique_key(plan.branches, shared_table, catalog)
         plan.row_tables = frozenset(branch.join[0].table for branch in plan.branches)
