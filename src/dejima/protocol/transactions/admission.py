@@ -31,6 +31,8 @@ _ROUTE_MEMORY_SECONDS = 30.0
 _PROBES_PER_SECOND = 20
 _MAX_PROBE_COUNT = 16
 """A probe is the trial of a write that will probably be refused. It finds the new routes of a template."""
+_OWN_PROBE_COST = 10
+"""A probe counts this often while this peer itself is overloaded: it delays the admitted writes."""
 
 
 def compute_session_template(earlier_templates: tuple[int, ...], locks: LockSet) -> int | None:
@@ -184,7 +186,10 @@ class Admission:
         if not free_counts or sum(free_counts.values()) > untried_count:
             return None
         probe_time = max(self._probe_time, self._clock.now - _MAX_PROBE_COUNT / _PROBES_PER_SECOND)
-        if probe_time + 1 / _PROBES_PER_SECOND > self._clock.now:
+        probe_time += (
+            _OWN_PROBE_COST if self._membership_view.name in self._limits else 1
+        ) / _PROBES_PER_SECOND
+        if probe_time > self._clock.now:
             return create_overload_refusal(min(free_counts))
-        self._probe_time = probe_time + 1 / _PROBES_PER_SECOND
+        self._probe_time = probe_time
         return None
