@@ -6,6 +6,7 @@ import psycopg
 import pytest
 
 from dejima.tools.endpoints import find_peer_launch
+from dejima.tools.readiness import wait_until_ready
 from tests.operations.test_replaced_primary import PREPARED_QUERY, prepare_marker
 from tests.support.alliances import create_note_alliance
 from tests.support.clusters import wait_until
@@ -101,9 +102,10 @@ def test_start_rolls_back_a_prepared_transaction_that_blocks_a_superuser(start_a
         connection.execute("ALTER ROLE SESSION_USER SUPERUSER")
 
     with send_waiting_statement(operator_url, "CREATE INDEX ON item (value)") as (monitor, _):
-        cluster.start_node("a")
+        cluster.start_node("a", wait=False)
 
-        wait_until(lambda: not monitor.execute(PREPARED_QUERY).fetchall())
+        wait_until(lambda: not monitor.execute(PREPARED_QUERY).fetchall(), timeout_seconds=30)
+        wait_until_ready(cluster.directory, ["a"])
 
 
 def test_start_cancels_a_transaction_that_waits_for_a_row_after_ddl(start_alliance):
