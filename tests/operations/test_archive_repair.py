@@ -10,7 +10,7 @@ from tests.support.alliances import create_note_alliance
 from tests.support.clusters import wait_until
 from tests.support.deployments import allocate_address
 from tests.support.replicas import REPLICAS, create_replicated_alliance, find_primary, wait_until_in_sync
-from tests.support.storage import list_storage_parts
+from tests.support.storage import list_storage_parts, wait_until_archived
 
 INSERT_NOTE = "INSERT INTO note VALUES (1, 'acknowledged')"
 
@@ -31,8 +31,9 @@ def test_backup_is_replayed_after_each_copy_was_rebuilt(start_alliance, tmp_path
     parts, nodes = list_storage_parts(cluster, "a"), ["a", "a.mirror"] if has_process else ["a"]
     dump = parts["database"].save_copy(tmp_path / "dump")
     cluster.commit_transaction("a", INSERT_NOTE)
-    wait_until(lambda: len(list_note_archives(cluster.directory)) == 2)
+    wait_until_archived(cluster.directory, "acknowledged")
     expected_paths = list_note_archives(cluster.directory)  # A name has the start of the retention.
+    assert len({path.parent for path in expected_paths}) == 2
 
     for part in ("mirror", "log"):
         for name in nodes:
@@ -58,11 +59,13 @@ def test_backup_is_replayed_from_a_standby_that_missed_the_segment(start_allianc
     [standby] = set(replicas) - {primary}
     cluster.stop_node(standby)
     cluster.commit_when_available(primary, INSERT_NOTE)
-    paths = wait_until(lambda: list_note_archives(directories[primary]))
+    wait_until_archived(directories[primary], "acknowledged")
+    paths = list_note_archives(directories[primary])
+    assert paths
 
     cluster.start_node(standby)
     wait_until_in_sync(cluster, replicas)
-    wait_until(lambda: list_note_archives(directories[standby]))
+    wait_until(lambda: len(list_note_archives(directories[standby])) == len(paths))
     for stop_node in (cluster.pause_node, cluster.kill_node):
         for name in replicas:
             stop_node(name)

@@ -2,7 +2,6 @@
 
 import gzip
 import os
-from contextlib import suppress
 from itertools import groupby
 from pathlib import Path
 
@@ -10,9 +9,8 @@ import pytest
 
 from dejima.errors import DejimaError
 from tests.support.alliances import create_note_alliance
-from tests.support.clusters import wait_until
 from tests.support.deployments import allocate_address
-from tests.support.storage import list_storage_parts
+from tests.support.storage import list_storage_parts, wait_until_archived
 
 BODY = "acknowledged"
 LOW_DISK_MODULE = """import shutil
@@ -49,14 +47,7 @@ def start_and_release_note(start_alliance, tmp_path, mirror):
 def commit_and_release_note(cluster, note_id):
     """Insert a note at a, and stop a once no live log segment has it."""
     cluster.commit_when_available("a", f"INSERT INTO note VALUES ({note_id}, '{BODY}')")
-
-    def is_released():
-        with suppress(FileNotFoundError):
-            return not any(
-                BODY.encode() in path.read_bytes() for path in cluster.directory.rglob("log/*.log")
-            )
-
-    wait_until(is_released)
+    wait_until_archived(cluster.directory, BODY)
     cluster.stop_node("a")
 
 

@@ -3,11 +3,14 @@
 import os
 import shutil
 import subprocess
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import psycopg
+
+from tests.support.clusters import wait_until
 
 SQLITE_PREFIX = "sqlite:///"
 
@@ -15,6 +18,16 @@ SQLITE_PREFIX = "sqlite:///"
 @cache
 def _get_program_directory():
     return Path(subprocess.check_output(["pg_config", "--bindir"], text=True).strip())
+
+
+def wait_until_archived(directory, text):
+    """Wait until no live log segment has `text`. A write is in several if one ends during its commit."""
+
+    def is_archived():
+        with suppress(FileNotFoundError):
+            return not any(text.encode() in path.read_bytes() for path in Path(directory).rglob("log/*.log"))
+
+    wait_until(is_archived)
 
 
 class DirectoryPart:
