@@ -1,5 +1,6 @@
 """Random schemas, views and statements whose results do not depend on the order of rows."""
 
+from datetime import UTC, datetime, timedelta, timezone
 from typing import NamedTuple
 
 TABLES = ("t0", "t1", "t2")
@@ -163,6 +164,11 @@ def convert_value(value, dialect):
     return value[:-6] if is_timestamp else value
 
 
+def parse_timestamp(value):
+    instant = datetime.fromisoformat(str(value))
+    return instant.astimezone(UTC) if instant.tzinfo else instant.replace(tzinfo=UTC)
+
+
 def format_literal(value, dialect):
     value = convert_value(value, dialect)
     if isinstance(value, bytes):
@@ -187,6 +193,8 @@ class SqlGenerator:
         self.dialect = dialect
         self.parameters = None
         """If it is a dict, some values are added to it and generated as `:name`."""
+        self._timestamp_format_index = random.randrange(3) if dialect == "sqlite" else 0
+        """A SQLite member requires one format per column, and any column may be assigned another."""
         self.columns = {}
         statements = {"postgres": [_POSTGRES_PRELUDE], "mysql": [MYSQL_PRELUDE]}.get(dialect, [])
         statements += map(self._generate_table, TABLES)
@@ -215,12 +223,15 @@ class SqlGenerator:
         ]
         columns = self.columns[table] = [Column("id", "integer", is_unique=True), Column("parent", "integer")]
         for index, type_name in enumerate(["integer", "text", *random.sample(list(CANONICAL_VALUES), 4)]):
-            default = format_literal(random.choice(CANONICAL_VALUES[type_name]), self.dialect)
+            value = self.format_stored_value(random.choice(CANONICAL_VALUES[type_name]), type_name)
+            default = format_literal(value, self.dialect)
             constraint = random.choice(
                 [*[""] * 12, "UNIQUE", f"NOT NULL DEFAULT {default}", f"DEFAULT {default}"]
             )
             if is_mysql and type_name in ("json", "timestamp"):
                 constraint = ""
+            if type_name == "timestamp" and self._timestamp_format_index and "DEFAULT" not in constraint:
+                constraint = f"DEFAULT {default}"  # It tells the peer the format of an incoming first value.
             columns.append(Column(f"c{index}", type_name, constraint == "UNIQUE"))
             definitions.append(
                 f"c{index} {random.choice(list_declared_types(self.dialect, type_name))} {constraint}"
@@ -263,7 +274,16 @@ class SqlGenerator:
     def generate_value(self, type_name):
         """Return a literal or a parameter, which in PostgreSQL takes its type from its context."""
         values = [None, *CANONICAL_VALUES[type_name], *OTHER_SPELLINGS.get(type_name, ())]
-        return self._format_value(self.random.choice(values))
+        return self._format_value(self.format_stored_value(self.random.choice(values), type_name))
+
+    def format_stored_value(self, value, type_name):
+        """Return `value`, or for a timestamp at a SQLite member, its text in the format of the schema."""
+        if self.dialect != "sqlite" or type_name != "timestamp" or value is None:
+            return value
+        instant = parse_timestamp(value)
+        with_offset = instant.astimezone(timezone(timedelta(hours=3)))
+        texts = [instant.isoformat(), instant.replace(tzinfo=None).isoformat(" "), with_offset.isoformat()]
+        return texts[self._timestamp_format_index]
 
     def _format_value(self, value):
         if self.parameters is None or self.random.random() < 0.5:
