@@ -44,6 +44,8 @@ from dejima.sql.text import quote_text
 _STATEMENT_OVERHEAD_BYTES = 1 << 18
 """Bounds what the replay of a row needs besides its values, and what a request adds to a statement."""
 _CAPTURE_PAGE_ROW_COUNT = 2000
+_MAX_BATCH_COUNT = 100
+"""The statements of one round trip share the time limit of one."""
 _INSERT_ID_PATTERN = re.compile(r"(?i)\A\s*(insert|replace)|last_insert_id")
 
 
@@ -56,7 +58,7 @@ def _encode_write_metadata(changes: Sequence[ViewWrite], generated_id: int) -> b
 
 
 class MysqlBackend:
-    """Implements `Backend`. The first statement of a trial begins its transaction."""
+    """Implements `Backend` and `SupportsBatches`. The first statement of a trial begins its transaction."""
 
     def __init__(
         self, connection: Connection, schema: MemberSchema, config: PeerConfig, max_changed_rows: int
@@ -91,6 +93,9 @@ class MysqlBackend:
         """That of the last row that was read from `CAPTURE_TABLE`."""
         self._generated_id = 0
         """The `LAST_INSERT_ID()` that the last write of the MySQL port has set."""
+        self.keeps_trial_open = False
+        self._held_trial: tuple[int, Operation | None, int] = (0, None, 0)
+        """For `MysqlStore.holds_trial`: its number of operations, the last one, and its `_capture_id`."""
         self._has_transaction = False
         self._failure: StepError | None = None
         """Why the transaction is lost. Each later statement of the trial raises it."""
@@ -135,10 +140,19 @@ class MysqlBackend:
             raise _build_schema_error(self.monitor.problem)
         if self.store.connection.is_closed:
             self.store.check_connection()
-        self.replay_operations(base)
+        operation_count, last_operation, capture_id = self._held_trial
+        if self.store.holds_trial and len(base) == operation_count and base[-1] is last_operation:
+            self.store.holds_trial, self._has_transaction, self._capture_id = False, True, capture_id
+            self.operations += base
+        else:
+            self.replay_operations(base)
 
     def end_trial(self) -> None:
-        if self._has_transaction:
+        is_intact = not (self._failure or self._pending_commands or self._savepoints)
+        if self.keeps_trial_open and self.operations and is_intact:
+            self._held_trial = len(self.operations), self.operations[-1], self._capture_id
+            self.store.holds_trial = True
+        elif self._has_transaction:
             self.store.connection.send_rollback()
         self._has_transaction, self._failure = False, None
         self._sent_savepoint_count = self._capture_id = 0
@@ -178,6 +192,7 @@ class MysqlBackend:
     def _take_pending_commands(self) -> list[str]:
         if self._failure:
             raise self._failure
+        self.store.release_trial()
         commands, self._pending_commands, self._has_transaction = self._pending_commands, [], True
         return commands
 
@@ -261,24 +276,40 @@ class MysqlBackend:
             has_short_limit = is_query and SHORT_LIMIT_PARAMETER in parameters and not self.operations
             return execute([sql], has_short_limit=has_short_limit)[0]
         self._queue_savepoints()
-        start, statements = len(self.operations), [sql, self._build_capture_query()]
+        statements = [sql, self._build_capture_query()]
         if is_native and statement.target:
-            statements[0] = apply_client_modes(
-                sql, str(parameters[NATIVE_MODE_PARAMETER]), self._schema.is_mariadb
-            )
-            if _INSERT_ID_PATTERN.search(
-                sql
-            ):  # Unlike the function, the insert id also reports explicit keys.
+            client_modes = str(parameters[NATIVE_MODE_PARAMETER])
+            statements[0] = apply_client_modes(sql, client_modes, self._schema.is_mariadb)
+            if _INSERT_ID_PATTERN.search(sql):  # `Result.insert_id` also reports an explicit key.
                 self._pending_commands.append("DO LAST_INSERT_ID(0)")
                 statements.append("SELECT LAST_INSERT_ID()")
         result, page, *id_results = execute(statements)
         self._generated_id = int(id_results[0].rows[0][0]) if id_results else 0
+        self._capture_operations(page, [statement.target] if result.row_count else [])
+        return result
+
+    def execute_batch(self, calls: Sequence[tuple[PreparedStatement, Any]], are_independent: bool) -> None:
+        for start in range(0, len(calls), _MAX_BATCH_COUNT):
+            batch = calls[start : start + _MAX_BATCH_COUNT]
+            texts = [statement.bind_parameters(parameters, self._origin) for statement, parameters in batch]
+            if sum(map(len, texts)) > self._max_value_bytes // 4:
+                for statement, parameters in batch:
+                    self.fetch_rows(statement, parameters)
+                continue
+            self._queue_savepoints()
+            *results, page = self._execute_request([*texts, self._build_capture_query()], is_client_sql=False)
+            pairs = zip(batch, results, strict=True)
+            self._capture_operations(
+                page, [statement.target for (statement, _), each in pairs if each.row_count]
+            )
+
+    def _capture_operations(self, page: Result, targets: list[str | None]) -> None:
+        """`page` is the result of the first capture query after statements that have written `targets`."""
+        start = len(self.operations)
         while self._add_operations(page.rows):
             [page] = self._execute_request([self._build_capture_query()], is_client_sql=False)
-        written_tables = (table for table, _, _ in self.operations[start:])
-        if statement.target and result.row_count and statement.target not in written_tables:
-            raise _build_schema_error(f"table {statement.target} lacks the peer's triggers: restart the peer")
-        return result
+        for table in {*targets} - {None, *(table for table, _, _ in self.operations[start:])}:
+            raise _build_schema_error(f"table {table} lacks the peer's triggers: restart the peer")
 
     def _build_capture_query(self) -> str:
         return (

@@ -13,6 +13,7 @@ from dejima.config.model import Alliance, PeerConfig, SharedTable
 from dejima.engine.adapter import Adapter, ServerWriter
 from dejima.engine.copies.table_images import ImagePart, TableImage, decompress_parts
 from dejima.engine.definitions import DefinitionTracker
+from dejima.engine.interface import Refused, Trial, TrialRequest
 from dejima.engine.jobs import UNREADABLE_RESULT, ReserveTables
 from dejima.engine.table_definitions import TableDefinitionTracker
 from dejima.errors import (
@@ -45,6 +46,22 @@ class MysqlDatabase(Adapter):
             raise
         finally:
             self.backend.end_trial()
+
+    def run_trials(self, requests: Sequence[TrialRequest]) -> list[Trial]:
+        """The writes of a session stay in the server until other work needs the connection."""
+        if not requests:
+            self.store.release_trial()
+        if not requests or requests[-1].connection_id is None:
+            return super().run_trials(requests)
+        trials = super().run_trials(requests[:-1])
+        self.backend.keeps_trial_open = True
+        try:
+            trials += super().run_trials(requests[-1:])
+        finally:
+            self.backend.keeps_trial_open = False
+        if any(isinstance(step, Refused) for step in trials[-1].steps):  # Its base may be incomplete.
+            self.store.release_trial()
+        return trials
 
     def check_server(self) -> None:
         self.store.repeats_failures = True

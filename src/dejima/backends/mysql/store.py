@@ -74,6 +74,8 @@ class MysqlStore:
         self.replayer = Replayer(tables)
         self.is_replaying = False
         """The connection may have the settings of `BEGIN_REPLAY_SQL`, which no rollback undoes."""
+        self.holds_trial = False
+        """The connection has the uncommitted rows of an ended trial, which its session may continue."""
         self.problem = ""
         self.repeats_failures = False
         """False during a recovery, whose caller reports a failure instead of waiting for its end."""
@@ -91,13 +93,21 @@ class MysqlStore:
         sql = f"SELECT key_digest FROM {RESULTS_TABLE} WHERE {condition} ORDER BY key_digest LIMIT {limit}"
         return [digest for (digest,) in self._run_transaction(partial(self.connection.fetch_rows, sql))]
 
+    def release_trial(self) -> None:
+        """This precedes every use of the connection, except by a trial that continues the held one."""
+        if self.holds_trial:
+            self.holds_trial = False
+            self.connection.send_rollback()
+
     def _run_transaction(self, call: Callable[[], _Result]) -> _Result:
+        self.release_trial()
         try:
             return call()
         finally:
             self.connection.send_rollback()
 
     def _commit_statements(self, statements: Iterable[CheckedStatement]) -> None:
+        self.release_trial()
         try:
             execute_checked(self.connection, statements)
             self.connection.execute("COMMIT")
