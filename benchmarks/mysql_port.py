@@ -42,7 +42,9 @@ def read_table(connection, table):
 def read_table_with_client(connection, table):
     options = [f"-h{connection.host}", f"-P{connection.port}", b"-u" + connection.user, connection.db]
     command = ["mysql", "--no-defaults", "--default-character-set=utf8mb4", b"-p" + connection.password]
-    subprocess.run([*command, *options, f"-eSELECT * FROM {table} LIMIT {ROW_COUNT}"], capture_output=True, check=True)
+    subprocess.run(
+        [*command, *options, f"-eSELECT * FROM {table} LIMIT {ROW_COUNT}"], capture_output=True, check=True
+    )
 
 
 def update_row(connection, table):

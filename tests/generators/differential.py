@@ -21,6 +21,7 @@ from uuid import UUID
 
 import apsw
 import psycopg
+import pymysql
 
 from dejima.backends.connect import open_database
 from dejima.config.model import Alliance, ColumnType, Group, PeerConfig, Share, SharedTable
@@ -39,6 +40,7 @@ from tests.generators.random_sql import (
 from tests.generators.runner import run_generator
 from tests.support.alliances import AllianceBuilder
 from tests.support.clusters import connect_database
+from tests.support.mysql import PortConnection
 
 VIEW_COUNT = 6
 TRANSACTION_COUNT = 150
@@ -130,9 +132,9 @@ class Comparison:
             name: keep_json_as_text(case.cleanup.enter_context(self._cluster.connect_database(name)))
             for name in "ab"
         }
-        if self._dialect != "mysql":
-            session = psycopg.connect(self._cluster.manifest.peers["a"].sql_url, autocommit=True)
-            self._session = keep_json_as_text(case.cleanup.enter_context(closing(session)))
+        url = self._cluster.manifest.peers["a"].sql_url
+        session = PortConnection(url) if self._dialect == "mysql" else psycopg.connect(url, autocommit=True)
+        self._session = keep_json_as_text(case.cleanup.enter_context(closing(session)))
 
     def _create_database(self):
         if self._dialect == "sqlite":
@@ -208,8 +210,6 @@ class Comparison:
     def compare_transaction(self):
         """Run one random transaction through the peers and on the plain database."""
         route = self._random.choice(["http"] * 3 + ["sql port", "putback"])
-        if route == "sql port" and self._dialect == "mysql":
-            route = "http"
         if route == "putback":
             while not (write := self._prepare_incoming_write()):
                 self._case.counts["putback without a specified outcome"] += 1
@@ -272,7 +272,7 @@ class Comparison:
             try:
                 with self._session.transaction():
                     return [execute_statement(self._session, statement) for statement in inlined]
-            except psycopg.Error as error:
+            except (psycopg.Error, pymysql.Error) as error:
                 assert error.sqlstate and not error.sqlstate.startswith(("08", "40", "5", "XX")), inlined
                 return str(error)
 

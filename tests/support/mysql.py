@@ -1,8 +1,13 @@
 """Runs the tests that all back ends share on MySQL."""
 
 import re
+from contextlib import contextmanager
 
-from dejima.backends.mysql.connection import Connection
+import pymysql
+from pymysql.constants import CLIENT
+
+from dejima.backends.mysql.connection import _DECODERS, STRICT_SQL_MODE, Connection
+from tests.frontends.mysql_port.fleet import get_login
 
 _CASCADE = "a foreign-key action is refused"
 _FOREIGN_SQL = "its SQL exists only in the other databases"
@@ -61,3 +66,27 @@ class DirectConnection:
         cursor = Cursor(result.rows)
         cursor.rowcount = result.row_count
         return cursor
+
+
+class PortConnection:
+    """A client of the MySQL port with the quoting, values and row counts of `DirectConnection`."""
+
+    def __init__(self, url):
+        options = {"conv": _DECODERS, "client_flag": CLIENT.FOUND_ROWS, "ssl_disabled": True}
+        self._connection = pymysql.connect(**get_login(url), **options, autocommit=None)
+        self.close = self._connection.close
+        self.execute(f"SET sql_mode = '{STRICT_SQL_MODE}'")
+
+    def execute(self, sql):
+        cursor = self._connection.cursor()
+        cursor.execute(sql)
+        return cursor
+
+    @contextmanager
+    def transaction(self):
+        self._connection.begin()
+        try:
+            yield
+            self._connection.commit()
+        finally:
+            self._connection.rollback()

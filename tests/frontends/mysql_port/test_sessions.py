@@ -96,6 +96,12 @@ SCRIPTS = {
         *("SET TRANSACTION READ ONLY", "BEGIN", BOOK_SQL + "1", "COMMIT", BOOK_SQL + "2"),
         *("SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY", BOOK_SQL + "1"),
     ],
+    "row limits": [
+        *("SET sql_select_limit = 1", "SELECT id FROM cab ORDER BY id LIMIT 2"),
+        *("SELECT id FROM (SELECT id FROM cab LIMIT 9) c ORDER BY id", "SET sql_select_limit = DEFAULT"),
+        "/*M! SET STATEMENT max_statement_time = 90.5, sql_select_limit = 2 FOR */ "
+        "SELECT id FROM cab ORDER BY id",
+    ],
     "metadata": ["SHOW CREATE TABLE `sample`", "DESCRIBE cab", "SHOW FULL COLUMNS FROM ride LIKE 'f%'"],
 }
 
@@ -241,6 +247,8 @@ def test_timeout_and_kill_stop_a_query(connect, read_token):
         ("SELECT * FROM dejima_commits", 1146, "belongs to the peer"),
         ("SELECT /*!GET_LOCK*/('a', 0)", 1235, "get_lock"),
         ("INSERT IGNORE INTO cab (id) VALUES (1)", 1235, "IGNORE"),
+        ("SELECT /*! /*! 1 */ */", 1064, "nested"),
+        (";; SELECT 1", 1064, "empty"),
         ("USE mysql", 1049, "Unknown database"),
         pytest.param("SELECT 1" + " + 1" * 300_000, 1105, "max_sql_length", id="long statement"),
     ],

@@ -6,7 +6,9 @@ const options = { supportBigNumbers: true, dateStrings: true, jsonStrings: true,
 const [port, server] = await Promise.all(process.argv.slice(2).map((uri) => mysql.createConnection({ uri, ...options })));
 const bookCab = async (id) => (await port.execute("UPDATE cab SET status = ? WHERE id = ?", ["booked", id]))[0];
 
+await port.execute("SET @dejima_idempotency_key = ?", ["cab '1'"]);
 assert.equal((await bookCab(1)).changedRows, 1);
+assert.deepEqual((await port.execute("SELECT dejima_outcome(?)", ["cab '1'"]))[0], [{ dejima_outcome: "committed" }]);
 await assert.rejects(bookCab(3), { errno: 1644, message: /out of service/ });
 await port.beginTransaction();
 await assert.rejects(port.execute("INSERT INTO cab (plate) VALUES (?)", ["A"]), { code: "ER_DUP_ENTRY" });

@@ -89,6 +89,8 @@ class CommandHandler:
         translation, offset = await analyze_text(translate_statement, script, offset, lexicon)
         if _SCRIPT_END_PATTERN.match(script, offset):
             return translation, None
+        if not translation.words:
+            raise MysqlError(errors.PARSE_ERROR, f"the statement before {offset=} is empty")
         if allows_more:
             return translation, offset
         following, offset = await analyze_text(translate_statement, script, offset, lexicon)

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, NamedTuple, cast
 
+from msgspec import structs
 from pygwire.constants import TransactionStatus
 from pymysql.constants import SERVER_STATUS
 
@@ -33,6 +34,7 @@ from dejima.frontends.pgwire.errors import SqlError
 from dejima.frontends.sessions.settings import IDEMPOTENCY_KEY
 from dejima.frontends.sessions.transaction import QueuedStatement, TransactionManager
 from dejima.model.transactions import Statement, StatementResult
+from dejima.sql.text import quote_text
 
 _MODES = (
     r"(?P<modes>(?:(?: ,)? (?:isolation level (?:read \w+|repeatable read|serializable)"
@@ -55,6 +57,7 @@ _COMMAND_PATTERNS = {
     "kill_query": "kill query (?P<id>[0-9]{1,10})",
 }
 _COMMANDS = {name: re.compile(pattern, re.DOTALL) for name, pattern in _COMMAND_PATTERNS.items()}
+MAX_COMMAND_LENGTH = 8192
 _DDL_KEYWORDS = ("alter", "create", "drop", "rename", "truncate")
 _OUTCOME_PREFIX = ["select", "dejima_outcome", "("]
 
@@ -85,6 +88,7 @@ class Session:
         self.client = client
         self.variables = SessionVariables(client.server, client.character_set)
         self._function_values = {"last_insert_id": 0, "row_count": 0, "connection_id": client.connection_id}
+        self._had_timeouts = False
         self._next_modes: dict[str, VariableValue] = {}
         """Those that SET TRANSACTION has chosen for the next transaction only."""
 
@@ -110,7 +114,18 @@ class Session:
     async def execute_statement(
         self, translation: Translation, values: Sequence[Any]
     ) -> ResultSet | Completion:
-        response = await self._dispatch_statement(translation, values)
+        variables = self.variables
+        if translation.settings:
+            self.variables = variables.assign_values(list(translation.settings.items()))
+        max_row_count = self.variables.max_row_count
+        try:
+            response = await self._dispatch_statement(translation, values)
+        finally:
+            if translation.settings:
+                self.variables = variables
+        is_unlimited = translation.keyword == "select" and not translation.has_limit
+        if isinstance(response, ResultSet) and is_unlimited and len(response.rows) > max_row_count:
+            response = response._replace(rows=response.rows[:max_row_count])
         self._function_values["row_count"] = response.row_count if isinstance(response, Completion) else -1
         return response
 
@@ -138,8 +153,10 @@ class Session:
             return await self._execute_data_statement(translation, self._bind_values(translation, values))
         if not words:
             return Completion()
+        if keyword == "set" and values:
+            translation, values = _quote_parameters(translation, values), ()
         text = " ".join(words)
-        for name, pattern in _COMMANDS.items() if not values else ():
+        for name, pattern in _COMMANDS.items() if not values and len(text) <= MAX_COMMAND_LENGTH else ():
             if match := pattern.fullmatch(text):
                 return await getattr(self, f"_{name}")(match, translation) or Completion()
         if keyword in _DDL_KEYWORDS:
@@ -226,7 +243,8 @@ class Session:
     def _apply_timeouts(self) -> None:
         """Unlike `Settings`, MySQL's variables survive a rollback, so they are copied for each statement."""
         variables = self.variables
-        if variables.has_timeouts:
+        self._had_timeouts |= variables.has_timeouts
+        if self._had_timeouts:
             statement_seconds, lock_seconds = (
                 variables.statement_timeout_seconds,
                 variables.lock_timeout_seconds,
@@ -319,6 +337,19 @@ class Session:
 
     async def _kill_query(self, match: re.Match[str], _: Translation) -> None:
         self.client.cancel_query(int(match["id"]))
+
+
+def _quote_parameters(translation: Translation, values: Sequence[Any]) -> Translation:
+    """Return a SET statement with a literal for each parameter."""
+    words, pieces = translation.words.copy(), translation.pieces.copy()
+    for index, value in zip(translation.parameter_indexes, values, strict=True):
+        if not isinstance(value, str | int | float | None):
+            raise MysqlError(errors.WRONG_ARGUMENTS, "a parameter of SET must be text or a number")
+        text = str(value).removesuffix(".0" * isinstance(value, float))
+        words[index] = pieces[translation.piece_indexes[index]] = (
+            "null" if value is None else quote_text(text)
+        )
+    return structs.replace(translation, words=words, pieces=pieces, parameter_indexes=[])
 
 
 def _sets_insert_id(translation: Translation) -> bool:

@@ -12,10 +12,11 @@ from dejima.backends.mysql.native_results import ServerProfile
 from dejima.backends.mysql.syntax import standardize_sql
 from dejima.backends.mysql.values import format_literal
 from dejima.frontends.mysql_port import errors
-from dejima.frontends.mysql_port.errors import MysqlError
+from dejima.frontends.mysql_port.errors import MysqlError, build_unsupported_error
 from dejima.frontends.mysql_port.results import UTF8MB4, CharacterSet
 from dejima.frontends.pgwire.errors import check_limit
 from dejima.model.transactions import Statement
+from dejima.sql.functions import split_names
 from dejima.sql.templates import LONG_SQL_LENGTH, MAX_SQL_LENGTH
 from dejima.sql.text import quote_name
 
@@ -29,7 +30,10 @@ _TABLE_PREFIXES = ("from", "join", "into", "update")
 _SELECT_LIST_ENDS = (",", "from", "limit", "where", "union", ";")
 _OPERAND_PREFIXES = ("binary", "collate", ".", "|", "-", "+")
 _INTRODUCERS = ("_binary", "n", "_utf8", "_utf8mb3", "_utf8mb4")
-_STATELESS_CALLS = frozenset(("select", "concat", "convert_tz", "database", "replace", "schema", "version"))
+_STATELESS_CALLS = split_names("concat convert_tz database replace schema select user version")
+_STATEFUL_WORDS = split_names(
+    "current_date current_time current_timestamp from localtime localtimestamp table"
+)
 _REPLACEMENTS = {"&&": " AND ", "||": " OR ", "-": "- "}
 _SURROGATE_PATTERN = re.compile("[\udc80-\udcff]")
 _HEXADECIMAL_PATTERN = re.compile("(?:[0-9a-fA-F]{2})*")
@@ -69,15 +73,18 @@ class Translation(Struct):
     """By index in `pieces`, added SQL, such as the column name that a replaced piece would lose."""
     keyword: str = ""
     """The first one after any parentheses and WITH clause."""
+    settings: dict[str, str] = {}
+    """The values of variables for this statement only."""
+    has_limit: bool = False
     locks_rows: bool = False
     has_nowait: bool = False
     reads_client_state: bool = False
     """Always False, because `bind_values` inlines that state."""
 
     def is_stateless(self) -> bool:
-        """Return whether this is a query that can read no table of the member, not even in a function."""
+        """Return whether this is a query that reads neither the clock nor a table, not even in a function."""
         words = self.words
-        if self.keyword != "select" or "from" in words or "table" in words:
+        if self.keyword != "select" or not _STATEFUL_WORDS.isdisjoint(words):
             return False
         calls = (words[index - 1] for index, word in enumerate(words) if word == "(")
         return all(name in _STATELESS_CALLS or name in SESSION_FUNCTIONS or name == "," for name in calls)
@@ -191,6 +198,8 @@ def translate_statement(script: str, offset: int, lexicon: Lexicon) -> tuple[Tra
             word = token.strip()
         elif kind == "comment":
             token = " "
+        elif kind == "executable" and is_in_comment:
+            raise MysqlError(errors.PARSE_ERROR, f"the comment at offset={match.start()} is nested")
         elif kind == "executable":
             token = " "
             if not (is_in_comment := _is_executed(match, lexicon.server)):
@@ -212,6 +221,8 @@ def translate_statement(script: str, offset: int, lexicon: Lexicon) -> tuple[Tra
             check_limit("sql_length", sql_length, MAX_SQL_LENGTH)
     if not script.isascii() and any(map(_SURROGATE_PATTERN.search, pieces)):
         raise MysqlError(errors.PARSE_ERROR, f"a name is not valid {lexicon.character_set.name}")
+    if words[:2] == ["set", "statement"] and "for" in words:
+        _remove_statement_settings(translation)
     _analyze_words(translation, lexicon.server.database)
     if "like" in words and words[0] != "show" and "NO_BACKSLASH_ESCAPES" not in lexicon.sql_mode:
         _add_like_escapes(translation)
@@ -252,6 +263,19 @@ def _translate_string(token: str, translation: Translation, lexicon: Lexicon) ->
     return f" :{name} "
 
 
+def _remove_statement_settings(translation: Translation) -> None:
+    """MariaDB's drivers send a statement's limits as `SET STATEMENT name = value FOR ...`."""
+    count = translation.words.index("for") + 1
+    for text in "".join(translation.words[2 : count - 1]).split(","):
+        name, _, value = text.partition("=")
+        if name not in ("max_statement_time", "sql_select_limit"):
+            raise build_unsupported_error(f"SET STATEMENT {name:.64}", "set the variable for the session")
+        translation.settings[name] = value
+    end = translation.piece_indexes[count - 1] + 1
+    translation.pieces[:end] = [""] * end
+    del translation.words[:count], translation.piece_indexes[:count]
+
+
 def _add_like_escapes(translation: Translation) -> None:
     """Under the peer's NO_BACKSLASH_ESCAPES, a pattern would have no escape character."""
     words = [*translation.words, ";", ";"]
@@ -275,7 +299,7 @@ def _find_operand_end(words: list[str], index: int, ends: dict[int, int], transl
     """Return the index of the last word of the simple expression that starts at `index`."""
     while True:
         index = ends.get(index, index)
-        if index + 1 >= len(translation.words):
+        if index + 1 >= len(translation.words) or words[index + 1] == "like":
             return index
         word, following = words[index], words[index + 1]
         is_concatenation = translation.pieces[translation.piece_indexes[index + 1]] == "|"
@@ -298,11 +322,15 @@ def _analyze_words(translation: Translation, database: str) -> None:
             depth += 1 if word == "(" else -1
         elif word == "select" or word == "from":
             is_in_select_list = word == "select" if depth == 0 else is_in_select_list
+        elif word == "limit":
+            translation.has_limit |= depth == 0
         elif word == "for":
             translation.locks_rows |= words[stop : stop + 1] in (["update"], ["share"])
         elif word == "lock" and words[stop : stop + 3] == ["in", "share", "mode"]:
             translation.locks_rows = True  # The back end removes only the standard clause.
-            for piece_index, text in zip(piece_indexes[index:], ("FOR", "SHARE", "", ""), strict=False):
+            for piece_index, text in zip(
+                piece_indexes[index : index + 4], ("FOR", "SHARE", "", ""), strict=True
+            ):
                 pieces[piece_index] = text
         elif word == "nowait":
             translation.has_nowait = translation.locks_rows

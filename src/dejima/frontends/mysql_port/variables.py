@@ -116,6 +116,7 @@ class SessionVariables:
         self.lexicon = Lexicon(",".join(sorted(self.sql_modes & LEXICAL_MODES)), character_set, self._server)
         self.server_modes = ",".join(sorted(self.sql_modes.intersection(CLIENT_MODES)))
         self.idle_timeout_seconds = float(self.get_value("wait_timeout"))
+        self.max_row_count = int(self.get_value("sql_select_limit"))
         self.has_timeouts = not self.assigned_values.keys().isdisjoint(_TIMEOUTS)
         milliseconds, seconds = (
             float(self.get_value(f"max_{each}_time")) for each in ("execution", "statement")
@@ -139,6 +140,8 @@ class SessionVariables:
         if name in _TIMEOUTS and re.fullmatch(r"[0-9]{1,12}(\.[0-9]{1,6})?", text):
             number = float(text) if "." in text else int(text)
             return min(number, limits.IDLE_TIMEOUT_SECONDS) if name == "wait_timeout" else number
+        if name == "sql_select_limit" and re.fullmatch("[0-9]{1,20}", text):
+            return int(text)
         if name in ("character_set_client", "character_set_results"):
             return find_character_set(text).name
         if name == "transaction_isolation" and text.upper() in ISOLATION_LEVELS:
