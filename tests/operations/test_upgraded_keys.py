@@ -10,7 +10,7 @@ import pytest
 from dejima.tools.cluster import stop_cluster
 from tests.operations.test_upgrade import run_release  # noqa: F401
 from tests.support.alliances import create_item_alliance
-from tests.support.clusters import RunningCluster, wait_until
+from tests.support.clusters import RunningCluster, run_command
 
 
 def commit_keyed_update(cluster, key, item_id, *, is_interactive):
@@ -83,7 +83,8 @@ def test_keys_and_mixed_timestamps_of_the_release_open_after_a_kill(run_release,
     cluster = RunningCluster(directory)
     results = [commit_keyed_ride(cluster, ride_id) for ride_id in (1, 2)]
     cluster.stop_all_nodes(signal.SIGKILL)
-    cluster.start_all_nodes()
+    assert (process := run_command("cluster", "up", directory)).returncode == 0, process.stderr
+    cluster = RunningCluster(directory)
     cluster.commit_when_available("a", "INSERT INTO ride VALUES (7, '2027-01-08 07:00:00', 0)")
 
     assert [commit_keyed_ride(cluster, ride_id) for ride_id in (1, 2)] == results
@@ -92,4 +93,7 @@ def test_keys_and_mixed_timestamps_of_the_release_open_after_a_kill(run_release,
         rows = connection.execute("SELECT id FROM ride WHERE at < %s ORDER BY id", [datetime(2027, 1, 8, 9)])
         assert rows.fetchall() == [(1,), (2,), (7,), (8,)]
     if database == "sqlite":
-        wait_until(lambda: "mixed_column_formats" in [entry["event"] for entry in cluster.read_log("a")])
+        [entry] = [each for each in cluster.read_log("a") if each["event"] == "mixed_column_formats"]
+        (directory / "peers/a/migration.sql").write_text(entry["fix"].partition("reconfigure`: ")[2])
+        assert (process := run_command("reconfigure", directory)).returncode == 0, process.stderr
+        assert cluster.query_rows("a", "SELECT id FROM ride ORDER BY at") == [(1,), (2,), (7,), (8,), (9,)]
