@@ -70,4 +70,11 @@ Reads through the peer are refused with `copy_incomplete`. Nor can the direct re
 | Renaming the tables for the time of the copy | A reader of the member's other rows would fail for minutes, and SQLite rewrites every view and trigger that names them. |
 | Of a join above one commit | Such a join is ordinary input: the one above has 400,000 rows. |
 
-These follow from the databases' manuals, and none was built. Until the switch, the joiner is no member of the group, and its copied rows are its own.
+Two options were then tried.
+
+| Experiment | Result |
+|---|---|
+| One commit, by lifting the limit of 4,000 rows, in the simulator with rows of two integers | A direct reader saw only none or all of the rows, also beside concurrent updates. But memory grew by 166 MB for 100,000 rows, against 102 MB in chunks, and by 661 MB for 400,000 (one run each, with both peers and their databases in one process). So it moves the limit, and cannot copy 40 million rides. |
+| A PostgreSQL policy on `xmin`, which needs no mark | It hid an inserted row. It also hid a row that a later transaction had only updated, so a reader lost acknowledged rows of other groups. A superuser still saw the partial copy. |
+
+The others follow from the databases' manuals. Until the switch, the joiner is no member of the group, and its copied rows are its own.

@@ -22,8 +22,18 @@ A statement that merely stores a decimal is unchanged. The proofs still read the
 
 `new.fare * 100 >= 115` missed 1.15, and `new.fare / 2` truncated a whole fare. Each operator on a shared decimal is now a Python call that
 computes in base 10 and returns the nearest SQLite number. Returning text would keep every digit, but `abs`, `round` and subqueries would need
-their own rewrites. The first version also rewrote stored values. That would refuse 0.3 under the view `fare + 0.2`: only the float
-`0.3 - 0.2` gives 0.3 back. So a putback keeps floats for the values that it stores and for the equalities that find them.
+their own rewrites. A putback first kept floats for the values that it stores, because only the float `0.3 - 0.2` gives 0.3 back under the view `fare + 0.2`.
+That stored wrong private values without an error. Of the 2,000 incoming amounts from 0.01 to 20.00:
+
+| View | Putback | Floats: wrong, refused | Decimals: wrong, refused |
+|---|---|---|---|
+| `cents / 100.0` | `new.x * 100` | 271, 0 | 0, 0 |
+| `cents / 100.0` | Derived | 0, 0 | 0, 0 |
+| `round(v + 0.2, 2)` | `new.x - 0.2` | 650, 0 | 0, 0 |
+| `v + 0.2` | Either | 641, 16 | 0, 594 |
+| `v * 100` | Derived | 433, 253 | 0, 537 |
+
+So putbacks now compute with decimals everywhere (50488dfd), which removed a condition. A view without `round()` refuses more values, and never took all.
 
 ## One format per UUID or TIME column
 
@@ -52,9 +62,7 @@ CPU time with 500,000 rows, as the range of three alternating runs on a busy mac
 | Insertion of 20,000 rows with a UUID and a time | 364 to 482 ms | 541 to 699 ms |
 | Opening, with both columns | 3 to 5 ms | 157 to 256 ms |
 
-Timestamps are not checked. If another member writes a shared column first, the peer must guess its format, and the check would then
-refuse the member's own `datetime('now')` for good. Local offsets that follow daylight saving time would be refused too.
-For UUIDs the same guess is nearly always right, because there is a usual text.
+Timestamps were first left unchecked, because the peer must guess the format of a column that another member writes first. [Now they are checked too.](timestamp-formats.md)
 
 ## An independent check of the formats
 

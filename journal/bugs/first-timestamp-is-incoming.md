@@ -1,6 +1,6 @@
 # A SQLite column whose first timestamp was incoming got two formats
 
-**Found by** reading the manual, which listed it as a limit. **Partly fixed.**
+**Found by** reading the manual, which listed it as a limit. **Partly fixed** as below. The rest is [now refused](../timestamp-formats.md).
 
 **Symptom.** A `DATETIME` column without a default got `2027-01-08T10:00:00+00:00` from another member, and then
 `2027-01-08 18:00:00` from `datetime()`. Queries of the base table misordered the rows.
@@ -26,7 +26,6 @@ first or give the column such a default.
 makes a query return a further wrong row. After converting the member's text, `at = datetime('... 18:00')` finds nothing, and
 `at > datetime('... 20:00')` also returns 18:00. After converting the column, `at < '...T09:00:00+00:00'` also returns 10:00.
 
-**Test.** `test_column_whose_first_value_is_incoming_gets_the_members_format`, and an expected failure in
-`tests/engine/test_known_storage.py`
+**Test.** `tests/backends/sqlite/test_timestamp_formats.py`
 
 **Review.** An independent reviewer (a model) checked the argument, and agrees that no spelling suits every later query.

@@ -22,6 +22,9 @@ with a fraction. A scan of the tokens now pairs each value with its column, and 
 an integer, NULL or a parameter. The scan takes 50 to 54 ms of CPU time for 3,000 rows with `2.5`, 37 to 46 µs for a short `UPDATE` with a
 fraction, and 15 µs without one (three runs), once per prepared statement. A parameter's description tells whether an integer column receives it.
 
+**Subqueries and strings.** The columns of a `VALUES` subquery have no types, so any fraction in one rounds each such column, which leaves integers as they are.
+The rounding function refuses the text of a fraction, as PostgreSQL does. One check in the capture hook would have covered every form, but also HTTP statements and triggers, for which a fraction is valid.
+
 **Test.** `tests/frontends/test_implicit_casts.py::test_update_rounds_for_an_integer_column` and the two tests after it
 
 **Regression.** Found by an independent tester (a model), clients. An `INSERT` without a column list stored 11.0 for 10.75 in a REAL

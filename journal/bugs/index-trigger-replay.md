@@ -24,4 +24,8 @@ The lock planner now reads the rowid from the logged statement and its parameter
 is not among them, and locks all virtual tables. Logging `last_insert_rowid()` would narrow that, but only for one row, and needs a new
 format. Assigned rowids conflict only with explicit ones, since replay assigns them anew.
 
+The catalog has the columns that set each table's rowid, such as an R-tree's first (8511a147). Before, an ordinary FTS5 column named `docid` was taken for one.
+Updates of a rowid lock all virtual tables. Those of an R-tree lock too, since two valid ones can combine into coordinates that no apply can store. An insertion that
+its own `OR IGNORE` skipped was not logged, and so was lost after a concurrent deletion.
+
 **Test.** `tests/backends/sqlite/test_index_triggers.py`

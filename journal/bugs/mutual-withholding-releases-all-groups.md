@@ -15,9 +15,11 @@ the answer. Attempts with hints keep the full release, because their order depen
 other's has arrived, so one must be sent first or the valid write must be refused. The coordinator knows no views, so it also
 counts a cycle through groups of unrelated tables.
 
-A member that refuses the hiding change does not forward it, and the waiting peer is released before the attempt aborts
-(`test_secret_stays_withheld_if_a_relay_rejects_the_flag`). Aborting first would reject valid writes, since a withheld change or its
-amendment can end the refusal. No code was attempted.
+**After a refusal (efb88401).** A member that refuses the hiding change does not forward it, and the waiting peer was released before the attempt aborted. Aborting
+at once would reject valid writes, since a withheld change can end the refusal. So if groups lead from a refusing peer to an awaited one, a `Proceed` names only the receivers
+that lead to a refusing peer. If there are none, the refusal is final, or in a batch its step runs alone. `provisional_inputs.pml` has the mutant `RELEASE_AFTER_REFUSAL`.
+That rejects a write whose refusal only an answer of the other receivers would end, or a path that the coordinator does not know. No existing test or simulated seed (0 to 59) had one.
+One test required the old release for the last step of a batch, and now expects the opposite if that step is itself withheld.
 
 **Cost.** Up to two more round trips and trials per peer on such a cycle (unmeasured). `Proceed` and `Vote` each have a new field.
 

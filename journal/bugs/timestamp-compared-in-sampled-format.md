@@ -21,7 +21,7 @@ On 100,000 rows and a busy machine, an indexed lookup took 29 to 69 ms instead o
 - Rewriting a statement with 300 timestamps made the member unreachable.
 - Writes to different timestamp keys conflicted, because the lock analysis takes no key from an operand with a collation.
 
-**Open, with expected failures.** A column that already has several formats is compared and sorted as text, so the upgrade notes ask for its
+**Later.** A column [must have one format](../timestamp-formats.md). One that an earlier release left with several is still sorted as text, until its
 conversion. A derived timestamp that `*` stores gets its column's format only if the `SELECT` has no further clause. From reading, the
 collation still leaks from a `CASE` over a column without a known format.
 
