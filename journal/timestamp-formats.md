@@ -9,7 +9,7 @@ parameter finds only one kind. Three expected failures showed it. [Conversions](
 
 ## Decision
 
-The check of [UUID and time columns](sqlite-value-comparisons.md#one-format-per-uuid-or-time-column) covers timestamps too (ec4000e3). It replaces the tracker that counted the
+The check of [UUID and time columns](sqlite-value-comparisons.md#one-format-per-uuid-or-time-column) covers timestamps too (36210434). It replaces the tracker that counted the
 formats of each column. The feared refusal exists, but it names the text to write, and a migration ends it. The guess for an empty column now evaluates its default
 and its triggers' `strftime`, so the schema's own writes pass.
 

@@ -9,14 +9,11 @@ batches of `step_plans`.
 import base64
 import json
 import logging
-import operator
 import re
 from contextlib import closing
-from datetime import UTC, date, datetime, timedelta, timezone
+from datetime import date
 from decimal import Decimal
 from functools import partial
-from itertools import product
-from statistics import multimode
 from uuid import UUID
 
 import apsw
@@ -36,6 +33,7 @@ from tests.generators.random_sql import (
     SqlGenerator,
     format_literal,
     list_declared_types,
+    parse_timestamp,
 )
 from tests.generators.runner import run_generator
 from tests.support.alliances import AllianceBuilder
@@ -50,18 +48,6 @@ _DATABASE_ERRORS = (apsw.Error, psycopg.Error, StorageError)
 _ORDERED_TYPES = ("integer", "float", "decimal", "date", "timestamp")
 
 
-def _parse_timestamp(value):
-    instant = datetime.fromisoformat(str(value))
-    return instant.astimezone(UTC) if instant.tzinfo else instant.replace(tzinfo=UTC)
-
-
-def list_timestamp_spellings(value):
-    """Return `value` in each format that a generated SQLite column can have."""
-    instant = _parse_timestamp(value)
-    with_offset = instant.astimezone(timezone(timedelta(hours=3)))
-    return [instant.isoformat(), instant.replace(tzinfo=None).isoformat(" "), with_offset.isoformat()]
-
-
 _PARSERS = {
     "integer": lambda value: Decimal(str(value)).normalize() + 0,
     "float": lambda value: float(value) + 0.0,
@@ -70,7 +56,7 @@ _PARSERS = {
     "boolean": {0: False, 1: True, "0": False, "1": True}.__getitem__,
     "bytes": lambda value: base64.b64decode(value["$bytes"]) if isinstance(value, dict) else value,
     "date": lambda value: date.fromisoformat(str(value)),
-    "timestamp": _parse_timestamp,
+    "timestamp": parse_timestamp,
     "uuid": lambda value: UUID(str(value)),
     "json": lambda value: json.dumps(json.loads(value), sort_keys=True),
 }
@@ -124,8 +110,6 @@ class Comparison:
         ordered = [index for index in range(1, 5) if self._shared_columns[index].type in _ORDERED_TYPES]
         self._increasing_index = random.choice([None, *ordered])
         """The column of the writable view that a `reject` rule at `a` keeps from decreasing."""
-        self._format_indexes = {}
-        """By SQLite timestamp column, the formats that were most frequent among its first values."""
         self._views = self._generate_views()
         self._cluster = self._start_alliance()
         self._databases = {
@@ -211,9 +195,7 @@ class Comparison:
         """Run one random transaction through the peers and on the plain database."""
         route = self._random.choice(["http"] * 3 + ["sql port", "putback"])
         if route == "putback":
-            while not (write := self._prepare_incoming_write()):
-                self._case.counts["putback without a specified outcome"] += 1
-            description, run_plain, run_at_peer = write
+            description, run_plain, run_at_peer = self._prepare_incoming_write()
         else:
             description, run_plain, run_at_peer = self._prepare_statements(route)
         context = f"{route} at {self._dialects}: {description}"
@@ -232,7 +214,6 @@ class Comparison:
         )
         self._case.counts[f"{route} {'refused' if is_refused else 'committed'}"] += 1
         self._compare_rows(context)
-        self._record_timestamp_formats()
 
     def _recompute_views(self):
         rows_by_view = {name: execute_statement(self._plain, view) for name, view in self._views.items()}
@@ -302,10 +283,7 @@ class Comparison:
         ]
 
     def _prepare_incoming_write(self):
-        """Change one row of the writable view at `b`. The plain database gets the equivalent write.
-
-        Return None if its success depends on a timestamp format that `a` is still free to select.
-        """
+        """Change one row of the writable view at `b`. The plain database gets the equivalent write."""
         random, view = self._random, self._views[WRITABLE_VIEW]
         key = random.choice(KEYS)
         lookup = view._replace(sql=f"{view.sql} WHERE id = {key}")
@@ -328,9 +306,10 @@ class Comparison:
                 table=table, key=key, column=columns[index], value=literals[index], **lists
             )
 
-        def write_plain(stored_values):
+        def run_plain():
             if new_rows != old_rows:
                 columns = [each.name for each in self._shared_columns]
+                stored_values = list(map(self._generator.format_stored_value, values, view.types))
                 self._plain.execute(format_write(self._table, columns, self._dialect, stored_values))
             if execute_statement(self._plain, lookup) != new_rows:
                 raise InvalidStateError("the view does not show the requested row")
@@ -339,44 +318,8 @@ class Comparison:
                 raise InvalidStateError("the reject rule holds")
             return [1]
 
-        def run_plain():
-            """Of the permitted spellings, use the one that `a` has stored."""
-            stored = self._databases["a"].execute(lookup.sql).fetchone() or ()
-            return write_plain(max(candidates, key=lambda each: sum(map(operator.eq, each, stored))))
-
-        candidates = list(product(*map(self._list_spellings, self._shared_columns, values)))
-        if (
-            candidates[1:]
-            and len({self._is_valid_write(partial(write_plain, each)) for each in candidates}) > 1
-        ):
-            return None
         sql = format_write(WRITABLE_VIEW, list(name_columns(view)), self._dialects["b"], values)
         return sql, run_plain, lambda: self._submit_statements("b", [Query(sql, [])], {})
-
-    def _is_valid_write(self, write):
-        self._plain.execute("BEGIN")
-        try:
-            write()
-            self._recompute_views()
-        except (*_DATABASE_ERRORS, InvalidStateError):
-            return False
-        finally:
-            self._plain.execute("ROLLBACK")
-        return True
-
-    def _list_spellings(self, column, value):
-        """A SQLite member must write an incoming timestamp in the format of its column's first values."""
-        if self._dialect != "sqlite" or column.type != "timestamp" or value is None:
-            return [value]
-        spellings = list_timestamp_spellings(value)
-        return [spellings[index] for index in self._format_indexes.get(column.name) or range(len(spellings))]
-
-    def _record_timestamp_formats(self):
-        for column in self._shared_columns if self._dialect == "sqlite" else ():
-            if column.type == "timestamp" and not self._format_indexes.get(column.name):
-                rows = self._plain.execute(f"SELECT {column.name} FROM {self._table}").fetchall()
-                indexes = [list_timestamp_spellings(text).index(text) for (text,) in rows if text]
-                self._format_indexes[column.name] = multimode(indexes)
 
 
 def run_case(case):
