@@ -8,6 +8,9 @@ import time
 from pathlib import Path
 
 GC_THRESHOLDS = (10_000, 10, 100)
+"""For work whose pauses delay no write."""
+SERVING_GC_THRESHOLDS = (1_000, 2, 3_000)
+"""A young collection then takes under 3 ms instead of up to 35. Full ones are as rare (journal/frames.md)."""
 MAX_FREE_HEAP_BYTES = 4 << 20
 IDLE_INTERVAL_SECONDS = 5.0
 MAX_IDLE_CPU_SECONDS = 0.02
@@ -17,10 +20,10 @@ _M_MMAP_THRESHOLD = -3
 
 
 def freeze_heap() -> None:
-    """Call this after the start. Its objects are never collected, and later collections are rare."""
+    """Call this after the start. Its objects are never collected, and later collections are short."""
     gc.collect()
     gc.freeze()
-    gc.set_threshold(*GC_THRESHOLDS)
+    gc.set_threshold(*SERVING_GC_THRESHOLDS)
 
 
 def retain_free_memory() -> None:

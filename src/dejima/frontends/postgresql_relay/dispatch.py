@@ -626,7 +626,7 @@ class Dispatcher:
         """Forget the transaction, which the backend has ended."""
         transaction, self.transaction, state = self.transaction, None, self._state
         assert transaction is not None
-        transaction.locks.release_locks()
+        transaction.locks.close()
         self._reads_keys_in_session = False
         self._pending_sequences.clear()
         self._backend.capture.reset()

@@ -284,6 +284,11 @@ class TransactionLocks:
             session_id, self.session_id, self.is_waiting = self.session_id, None, False
             self.service.close_session(session_id)
 
+    def close(self) -> None:
+        """Release the locks, and drop `on_abort`, which forms a reference cycle with the transaction."""
+        self.release_locks()
+        del self._on_abort
+
     async def _run_lookup(self, sql: str, key: tuple[Any, ...]) -> list[list[Any]]:
         backend = self._channel.backend
         rows = await self._channel.run_calls(
