@@ -3,7 +3,7 @@
 import pytest
 
 from dejima.model.transactions import Status
-from dejima.protocol.messages import Decision, Pong
+from dejima.protocol.messages import Decision, Ping, Pong
 from dejima.verification.simulation.actions import UpdateItem
 from dejima.verification.simulation.network import Conditions
 from tests.protocol.scenarios import LayoutScenario
@@ -81,6 +81,20 @@ def test_slow_coordinator_stays_in_the_status_while_it_writes():
     for _ in range(20):
         measure_beside_slow_writes(scenario, "c", 0.3)
         assert list(scenario.nodes["b"].get_status().slow_nodes) == ["c"]
+
+
+def test_peer_with_many_slow_neighbors_pings_them_in_turn_and_names_all():
+    neighbors = "bcdefghijklmnopq"
+    scenario = LayoutScenario(f"a{neighbors}:0")
+    scenario.cluster.network.node_delays.update(dict.fromkeys(neighbors, 0.04))
+    scenario.nodes["a"].node.probe_neighbors(scenario.nodes["a"].now)
+    scenario.run_for(0.5)
+    scenario.packets.clear()
+    scenario.run_for(1.0)
+
+    pings = [each for each in scenario.packets if type(each.message) is Ping and each.sender == "a"]
+    assert sum(each.receiver in neighbors for each in pings) <= 8 * 10
+    assert sorted(scenario.nodes["a"].get_status().slow_nodes) == list(neighbors)
 
 
 def test_short_stall_starts_no_lead():

@@ -28,6 +28,8 @@ _VOTE_MEMORY_SECONDS = 2.0
 _PING_INTERVAL_SECONDS = 0.1
 _REFRESH_INTERVAL_SECONDS = 0.4
 """Between the pings of nodes that have been slow for `_WATCH_SECONDS`, and of healthy witnesses."""
+_MAX_PING_COUNT = 8
+"""Of peers, per interval. If all are slow because cores are busy, pings to each would keep them so."""
 _WATCH_SECONDS = 3.0
 """Slow nodes are pinged for this long after a transaction last waited for any node."""
 _PROBLEM_MEMORY_SECONDS = 5.0
@@ -57,6 +59,8 @@ class LinkMonitor:
         self._witness_seconds = dict.fromkeys(self._witnesses, 0.0)
         """The latest round-trip time to each. The shortest is what this peer's own link allows."""
         self._watched: dict[str, _Link] = {}
+        self._ping_queue: list[str] = []
+        """The watched peers whose ping is due, oldest first."""
         self._ping_time = self._refresh_time = self._last_demand_time = 0.0
         self.slow_nodes: dict[str, float] = {}
         """The seconds that each slow node adds to an attempt, by its link and its own work."""
@@ -191,7 +195,10 @@ class LinkMonitor:
         if self._watched and now >= self._refresh_time:
             self._refresh_time = now + _REFRESH_INTERVAL_SECONDS
             nodes = list(self._watched | self._witness_seconds)
-        for node in nodes:
+        peers = self._watched.keys() - self._witnesses
+        queue = [node for node in dict.fromkeys(self._ping_queue + nodes) if node in peers]
+        self._ping_queue = queue[_MAX_PING_COUNT:]
+        for node in (*queue[:_MAX_PING_COUNT], *(node for node in nodes if node not in peers)):
             self._outbox.send(node, Ping(now))
         self._update_estimates()
 
