@@ -10,6 +10,7 @@ A developer (a model) who had not written this code tested it with new inputs, o
 | View deltas | 35 views over enums and case-insensitive text, with 17 writes each | The whole view |
 | Capture | 17 schemas with unusual types, keys, triggers and actions | The committed rows equal those of the trial |
 | Constraints and triggers | 20 pairs of concurrent writes | They conflict |
+| Sessions of the SQL port, at d8747544 | 1,400 random statements of two interleaved sessions, with savepoints, failures and 10 kills of the writer's connection | A model of the rows, at both members |
 | Faults | `history run --database mysql --kind kill-database --faults 12 --seed 77`, and the recovery generator with seeds 710 and 711 | No violation in 750 commits and 5 kills of the server |
 
 ## Findings (0624a04f)

@@ -521,12 +521,12 @@ class Coordinator:
         Then only the changes that could end the refusal are released. Without any, the refusal is final.
         """
         header, votes = attempt.participation.header, attempt.votes
-        waiting = sorted(peer for peer, kind in attempt.non_yes_votes.items() if kind is VoteType.WAITING)
-        if not waiting or header.hints or any(votes[peer].hints for peer in attempt.non_yes_votes):
-            return False
         refusing = [peer for peer, kind in attempt.non_yes_votes.items() if kind is VoteType.NO]
+        if not refusing or header.hints or any(votes[peer].hints for peer in attempt.non_yes_votes):
+            return False
+        waiting = sorted(peer for peer, kind in attempt.non_yes_votes.items() if kind is VoteType.WAITING)
         refusals, probes = attempt.collect_refusals(), header.batch.probes if header.batch else ()
-        last_withheld_step = max(votes[peer].last_withheld_step for peer in waiting)
+        last_withheld_step = max((votes[peer].last_withheld_step for peer in waiting), default=-1)
         steps = tuple(
             sorted(index for index in refusals if index <= last_withheld_step and index not in probes)
         )
