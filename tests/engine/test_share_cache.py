@@ -71,6 +71,29 @@ def test_unchanged_claim_still_changes_the_locks_of_other_writes(open_member, re
     assert member.run_statements(write).locks == expected_locks
 
 
+def define_numbered_share(owner, column_number=1):
+    on_update = f"""UPDATE item SET value = new.value, owner = {owner}
+        WHERE id = old.id AND EXISTS (SELECT id FROM item WHERE id = old.id GROUP BY {column_number})"""
+    return define_owner_share(owner, on_update=on_update)
+
+
+def test_statement_that_differs_only_in_integers_is_analyzed_at_its_first_use(open_member):
+    member = open_member(SCHEMA, *map(define_numbered_share, range(2)))
+    compiled_rules = member.database.executor._rules
+    assert [sql for sql in compiled_rules if "owner = 0\n" in sql] != []
+    assert [sql for sql in compiled_rules if "owner = 1\n" in sql] == []
+
+    trial = update_value(member, 1, 5)
+
+    assert [operation[2][:3] for operation in trial.operations] == [(2, 1, 5)]
+    assert len(trial.locks) == len(update_value(member, 0, 5).locks)
+
+
+def test_start_refuses_a_statement_whose_integer_alone_is_wrong(open_member):
+    with pytest.raises(ConfigurationError, match=r"g1\.t.*GROUP BY"):
+        open_member(SCHEMA, define_numbered_share(0), define_numbered_share(1, column_number=2))
+
+
 def test_rule_that_reads_a_removed_shared_table_is_refused(open_member, reinstall):
     on_update = "UPDATE item SET value = new.value WHERE id = old.id AND EXISTS (SELECT 1 FROM G1_t)"
     member = open_member(SCHEMA, define_owner_share(0, on_update=on_update), define_owner_share(1))

@@ -27,7 +27,7 @@ from dejima.rules.views.syntax import UnsupportedViewError
 from dejima.rules.views.visibility import Cell, list_hiding_cells
 from dejima.sql.catalog import Catalog
 from dejima.sql.text import quote_name
-from dejima.sql.tokens import mask_constants, split_words
+from dejima.sql.tokens import mask_constants, mask_integers, split_words
 
 
 class SharedView:
@@ -234,6 +234,7 @@ def compile_shares(
     )
     views, compiled = {}, {}
     lookup_shapes: set[str] = set()  # Another lookup of such a shape is compiled at its first use.
+    statement_shapes: set[str] = set()
     for (share, table), (plan, description) in zip(shares, plans, strict=True):
         if cached := reusable.get(name := get_sql_name(share)):
             putback, prepared = cached.putback, cached.prepared_putback
@@ -252,7 +253,7 @@ def compile_shares(
         claim_statements = []
         for key, sql in statements:
             try:
-                if executor.compile_rule(sql).claim_runner:
+                if _compile_statement(executor, sql, statement_shapes):
                     claim_statements.append(sql)
             except StepError as error:
                 raise _build_rule_error(config.file, key, error) from None
@@ -270,6 +271,17 @@ def compile_shares(
     check_suspendable_shares(alliance, config, compiled.values(), backend.catalog)
     SHARE_CACHE.store_shares(config, member_catalog, compiled)
     return views, executor
+
+
+def _compile_statement(executor: SqlExecutor, sql: str, known_shapes: set[str]) -> bool:
+    """Return whether `sql` is a claim. If it cannot be one, only the first of each shape is analyzed now."""
+    dialect = executor.backend.catalog.dialect
+    if (shape := mask_integers(sql, dialect)) in known_shapes:
+        executor.check_rule(sql)
+        return False
+    if {"order", "skip"}.isdisjoint(split_words(sql, dialect)):
+        known_shapes.add(shape)
+    return executor.compile_rule(sql).claim_runner is not None
 
 
 def _compile_view(

@@ -55,6 +55,11 @@ def mask_constants(sql: str, syntax: Syntax) -> str:
     return "".join("0" if each.isdecimal() else "''" if each[0] == "'" else each for each in tokens)
 
 
+def mask_integers(sql: str, syntax: Syntax) -> str:
+    """Like `mask_constants`, but keep the strings, which SQLite also accepts as names."""
+    return "".join("1" if each.isdecimal() else each for each in syntax.split_tokens(sql))
+
+
 def replace_parameters(sql: str, syntax: Syntax, get_replacement: Callable[[str], str]) -> str:
     """Replace each `:name` outside quotes and comments with `get_replacement(name)`."""
     tokens = syntax.split_tokens(sql)

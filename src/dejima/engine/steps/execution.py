@@ -114,6 +114,10 @@ class SqlExecutor:
         self._rules[sql] = compiled
         return compiled
 
+    def check_rule(self, sql: str) -> None:
+        """Raise `StepError` if the database refuses `sql`. Its locks are planned at its first use."""
+        self.backend.prepare_rule(remove_locking_clauses(sql, syntax=self.backend.catalog.dialect))
+
     def get_claim_runner(self, sql: str) -> ClaimRunner[Any] | OrderedClaimRunner | None:
         """Return None also for a rule that has not been compiled."""
         return compiled.claim_runner if (compiled := self._rules.get(sql)) else None

@@ -14,14 +14,17 @@ from dejima.sql.dialect import Dialect
 from dejima.sql.names import get_table_name
 from dejima.sql.parsing import parse_view
 from dejima.sql.text import quote_name
-from dejima.sql.tokens import split_words
+from dejima.sql.tokens import mask_integers, split_words
 from dejima.sql.tree import WRITE_TYPES, exp, get_target
 
 
 @lru_cache(1024)
 def _describe_write(sql: str, dialect: Dialect) -> tuple[exp.Table, list[str]] | None:
-    """Return the target of a write, and its assigned columns, `INSERTION` or `DELETION`."""
-    if not isinstance(tree := parse_view(sql, dialect), WRITE_TYPES):
+    """Return the target of a write, and its assigned columns, `INSERTION` or `DELETION`.
+
+    The statements of a hub's shares often differ only in a member's number, and are then parsed once.
+    """
+    if not isinstance(tree := parse_view(mask_integers(sql, dialect), dialect), WRITE_TYPES):
         return None
     clauses = tree.find_all(exp.Update, exp.OnConflict)
     names = [
