@@ -85,6 +85,44 @@ A standard write through that member took 100 and 80 ms, so only about 60 ms of 
 
 Early seals make a slow coordinator repeat writes, so I also limited them by aborted attempts instead of by stalls. In the model, with three seeds, that lowered neither their number nor any latency.
 
+## An origin whose clients' pools fill up
+
+In ten minutes at full size, a fleet that had lost 60% of its CPU time was the origin of 93% of the failures ([time-table-tails.md](time-table-tails.md)). Confining `fleet_1` to 45% of one core reproduces that
+(`benchmarks.slow_member --member fleet_1 --share 0.45 --slow-cores 1`). It needs 0.8 cores. I expected the overload to be detected late. It was not detected at all, and there was none:
+with larger batches the fleet still committed 80 to 90 of its own writes per second, at about 350 ms each.
+
+But its client has 20 SQL connections, which suffice for transactions of 330 ms. Beyond that, the backlog forms in the client, where the peer cannot see it. Once that queue is as long as the timeout,
+every transaction and every query of the pool runs, and all of them too late. SQL goodput fell to 0 of 48/s, while HTTP writes all committed. The generator repeats a failed step, so the offered rate
+then rises by up to 70%, and it stays there for a while after the cores are back. That explains the 60 s.
+
+Fixed limits, set by hand in one cluster, one interval of 7 or 8 s each, or two:
+
+| Limit | Own writes committed/s | p50 of refusals, ms | Its reads and local writes |
+|---|---|---|---|
+| None | 42 to 82, and falling | 5,200: they are timeouts | Up to 40% fail |
+| `AdmissionLimit` of 40; 20; 10 | 38 to 49; 29 to 33; 37 | 5,000; 3,400; 1,900 | Up to 25% fail; at 10, none |
+| At most 16 open sessions of 20 connections | 81, 85 | 240 | None fails, p50 91 to 142 ms |
+| 14 | 87, 89 | 61, 78 | None fails, p50 19 to 30 ms |
+| 12 | 74, 80 | 67, 81 | None fails, p50 21 to 26 ms |
+
+So the first guess, to let `BacklogMonitor` notice this state, would have halved the goodput. Refusing HTTP writes lowered the latency only from 364 to 244 ms, because batches shrink until the CPU is saturated again.
+That limit also let 20 probes per second through. A session that is a probe runs all its statements before its refusal, and those alone filled half of the pool. An origin that is itself overloaded now runs two per second.
+
+`PoolLimiter` refuses only sessions. At 70% of the connections, the pool kept a backlog of 1 to 3 s on a slower day, because a refused session also holds its connection for 130 to 250 ms. So the limit is 60%, and falls with slower commits.
+A closed loop looks exactly like a full pool, and has no backlog. Only its history tells them apart, so a pool must first have had spare connections.
+
+The last 9 s of a slowdown of 27 s, in alternating runs on 8 cores of a busy machine. The first run with the limiter had 70%.
+
+| | Committed/s | Commits after their timeout | p99 of commits, ms | Failed reads and local writes |
+|---|---|---|---|---|
+| Before | 73, 71, 81 | 85, 125, 124 | 4,912, 4,703, 4,969 | 5%, 16%, 11% |
+| `PoolLimiter` | 81, 87, 79 | 0 | 3,047, 881, 1,588 | 0 |
+
+The p99 of writes that avoid the fleet was 100 to 140 ms before, and 140 to 169 after, against 105 to 230 without a slowdown. No write through it failed in either case.
+
+On a machine with slower cores, 40% of one core did not even suffice for the fleet's incoming writes. `AdmissionLimit` then falls to 2, and about 20% of the writes through it are refused. In three alternating runs,
+4 to 14% of its own writes committed before, and 14 to 17% with the limiter at 70% and the former probes. A quarter of its reads still failed: refusals take so long there that they fill the pool by themselves. A refusal in the port's worker, without the main process, was not built.
+
 ## What stands in the way
 
 The first guess was that a slow member should serve incoming attempts before its own new writes. But those already take a third of the time of its own, and the writes that avoid it hardly wait.
