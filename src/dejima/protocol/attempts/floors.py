@@ -19,7 +19,7 @@ from dejima.protocol.outbox import Outbox
 from dejima.protocol.sequencer.ordering import MAX_FLOOR_LEAD_SECONDS, TimestampOrder
 
 _SAMPLE_COUNT = 7
-_LEAD_QUANTILE = 0.4
+_LEAD_QUANTILE = 0.5
 """A longer lead saves floors, and makes the fast attempts wait for the slow ones."""
 _TOLERATED_FRACTION = 0.5
 """Of `_get_interval`. A bound that is outdated by less is not worth a message."""
