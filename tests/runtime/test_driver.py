@@ -1,17 +1,15 @@
 import asyncio
 import math
 import os
-import socket
 import threading
 import time
 from contextlib import asynccontextmanager, closing
-from functools import partial
 from types import SimpleNamespace
 
 import uvloop
 
 from dejima.engine.jobs import RunTrials
-from dejima.engine.waiting import run_in_thread, wait_for_socket
+from dejima.engine.waiting import run_in_thread
 from dejima.errors import StorageError
 from dejima.protocol.interface import Effects
 from dejima.runtime import writer
@@ -79,7 +77,7 @@ async def start_driver(directory):
             adapter=SimpleNamespace(trial_connection_count=0),
             run_job=lambda job: job() if callable(job) else 2,
         )
-        driver.set_job_runner(JobRunner(database, driver.report_failure))
+        driver.job_runner = JobRunner(database, driver.report_failure)
         recorder.events.clear()
         async with asyncio.timeout(60):
             yield driver, recorder
@@ -111,25 +109,6 @@ def test_effects_before_and_after_a_short_job_share_the_sync_of_their_pass(tmp_p
             assert recorder.events == [("send", 1), ("send", 2), "write", ("durable", 2)]
 
     uvloop.run(run_test())
-
-
-def test_job_that_ends_in_the_pass_of_a_message_shares_its_poll(tmp_path):
-    async def run_test():
-        async with start_driver(tmp_path) as (driver, recorder):
-            job = partial(wait_for_socket, reader.fileno())
-            effects = [Effects({"a": ["started"]}, jobs=[(job, recorder.handle_job)])]
-            recorder.poll = lambda now: effects.pop() if effects else Recorder.poll(recorder, now)
-            driver.schedule_poll()
-            await recorder.wait_for_event(("send", "started"))
-            # The loop reads sockets after this callback, and before the poll that the message schedules.
-            driver.handle_messages("a", ["message"])
-            writer_socket.send(b"x")
-            await recorder.wait_for_event(("durable", 2))
-            assert recorder.events[1:] == [("send", "message", True), "write", ("durable", 2)]
-
-    reader, writer_socket = socket.socketpair()
-    with reader, writer_socket:
-        uvloop.run(run_test())
 
 
 def test_slow_disk_does_not_block_messages_and_later_records_share_the_next_sync(tmp_path):

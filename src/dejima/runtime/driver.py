@@ -40,31 +40,20 @@ class EventDriver:
         self._on_failure = on_failure
         self.is_stopped = False
         self.job_runner: JobRunner | None = None
-        self._running_job_count = 0
+        """A peer needs one before its first poll."""
         self._unsent: dict[str, list[Any]] = {}
         self._results: list[tuple[ResultCallback, Any]] = []
-        self._poll_handle: asyncio.Handle | None = None
-        self._is_starting_jobs = False
+        self._is_poll_scheduled = self._is_starting_jobs = False
         self._needs_sync = False
         self._syncing_count: int | None = None
         """The record count that the running sync covers."""
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
 
-    def set_job_runner(self, job_runner: JobRunner) -> None:
-        """A peer needs one before its first poll."""
-        self.job_runner, job_runner.on_wake = job_runner, self._schedule_poll_after_jobs
-
     def schedule_poll(self) -> None:
-        if self._poll_handle is None:
-            self._poll_handle = self._loop.call_soon(self._poll)
-
-    def _schedule_poll_after_jobs(self) -> None:
-        """Otherwise the result of a job that ends in this pass would wait for the next pass."""
-        if self._running_job_count:
-            if self._poll_handle is not None:
-                self._poll_handle.cancel()
-            self._poll_handle = self._loop.call_soon(self._poll)
+        if not self._is_poll_scheduled:
+            self._is_poll_scheduled = True
+            self._loop.call_soon(self._poll)
 
     def may_communicate(self) -> bool:
         """A mirror is part of its peer: without it, the peer is silent, so that others refuse promptly."""
@@ -102,7 +91,7 @@ class EventDriver:
         try:
             if self._syncing_count is not None:
                 self._check_sync()
-            self._poll_handle, now = None, time()
+            self._is_poll_scheduled, now = False, time()
             end_time = now + TIME_SLICE_SECONDS
             while not self.is_stopped:
                 self._execute_effects(now)
@@ -116,7 +105,7 @@ class EventDriver:
                 self._start_sync()
             if self._results and not self.is_stopped:
                 self.schedule_poll()
-            if self._poll_handle is None and not self.is_stopped:
+            if not (self._is_poll_scheduled or self.is_stopped):
                 self._schedule_deadline()
         except Exception as error:
             self.report_failure(error)
@@ -142,7 +131,6 @@ class EventDriver:
             assert self.job_runner is not None
             if self._unsent and type(job) is RunTrials:
                 self._send_messages()
-            self._running_job_count += 1
             self.job_runner.start_job(job, partial(self._add_result, callback))
         self._is_starting_jobs = False
 
@@ -154,7 +142,6 @@ class EventDriver:
                 self._sender.send_messages(destination, messages)
 
     def _add_result(self, callback: ResultCallback, result: Any) -> None:
-        self._running_job_count -= 1
         self._results.append((callback, result))
         if not self._is_starting_jobs:
             self.schedule_poll()

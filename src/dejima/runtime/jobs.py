@@ -13,14 +13,11 @@ class JobRunner:
     def __init__(self, database: ManagedDatabase, on_failure: Callable[[Exception], None]) -> None:
         self._database = database
         self._on_failure = on_failure
-        self.on_wake: Callable[[], None] = lambda: None
-        """Called when a job is about to continue in this pass of the event loop."""
-        create_lanes = partial(LanePool, on_wake=lambda: self.on_wake())
-        self._apply_lane, self._staging_lane = create_lanes(1), create_lanes(1)
+        self._apply_lane, self._staging_lane = LanePool(1), LanePool(1)
         if connection_count := database.adapter.trial_connection_count:
-            self._trial_lanes, self._sync_lane = create_lanes(connection_count), self._apply_lane
+            self._trial_lanes, self._sync_lane = LanePool(connection_count), self._apply_lane
         else:
-            self._trial_lanes, self._sync_lane = self._apply_lane, create_lanes(1)
+            self._trial_lanes, self._sync_lane = self._apply_lane, LanePool(1)
 
     def start_job(self, job: Job, on_result: Callable[[Any], None]) -> None:
         """`on_result` runs in the lane, and within this call if the job does not have to wait."""

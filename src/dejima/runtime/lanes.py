@@ -29,11 +29,10 @@ Call = Callable[[], None]
 class Lane(Waiter):
     """Takes calls from a queue, which it may share with other lanes, and runs them one at a time."""
 
-    def __init__(self, calls: deque[Call], on_wake: Call) -> None:
-        """No call may raise an `Exception`. `on_wake` runs once a socket event has scheduled the lane."""
+    def __init__(self, calls: deque[Call]) -> None:
+        """No call may raise an `Exception`."""
         self.is_idle = True
         self._calls = calls
-        self._on_wake = on_wake
         self._loop = asyncio.get_running_loop()
         self._thread = ThreadPoolExecutor(1, "database")
         self._suspended = greenlet(self._run_calls)
@@ -111,12 +110,8 @@ class Lane(Waiter):
     def _poller(self) -> select.epoll:
         """A wait costs two system calls here, and six with `add_reader` and `remove_reader`."""
         poller = select.epoll()
-        self._loop.add_reader(poller.fileno(), self._schedule_socket_events)
+        self._loop.add_reader(poller.fileno(), self._loop.call_soon, self._handle_socket_events)
         return poller
-
-    def _schedule_socket_events(self) -> None:
-        self._loop.call_soon(self._handle_socket_events)
-        self._on_wake()
 
     def _handle_socket_events(self) -> None:
         for descriptor, _ in () if self._poller.closed else self._poller.poll(0, 1):
@@ -151,9 +146,9 @@ class Lane(Waiter):
 class LanePool:
     """Starts calls in the order of their submission, at most `lane_count` at a time."""
 
-    def __init__(self, lane_count: int, on_wake: Call = lambda: None) -> None:
+    def __init__(self, lane_count: int) -> None:
         self._calls: deque[Call] = deque()
-        self._lanes = [Lane(self._calls, on_wake) for _ in range(lane_count)]
+        self._lanes = [Lane(self._calls) for _ in range(lane_count)]
 
     def submit_call(self, call: Call) -> None:
         self._calls.append(call)

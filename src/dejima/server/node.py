@@ -25,7 +25,7 @@ async def start_driver(
     )
     driver = Driver(node, writer, transport, process.failure)
     if create_job_runner is not None:
-        driver.set_job_runner(create_job_runner(driver.report_failure))
+        driver.job_runner = create_job_runner(driver.report_failure)
     process.resources.push_async_callback(driver.close)
     transport.gossip = process.gossip
     await transport.start(process.launch.listen_address, driver)

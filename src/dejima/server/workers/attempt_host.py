@@ -28,7 +28,7 @@ class AttemptHost(EventDriver):
         super().__init__(self._worker, transport, on_failure)
         self._link = link
         self._transport = transport
-        self.set_job_runner(link.job_runner)
+        self.job_runner = link.job_runner
         self.send_channel_batches = self._send_requests
         transport.receiver, link.on_expired = self, self.close
 
