@@ -63,15 +63,29 @@ and the default apps and dispatchers, on 32 EPYC cores. All verified, but in the
 | MariaDB | 65, 43, 56 | 7,110, 3,207, 1,645 | 23, 11, 15 |
 | PostgreSQL | 133, 45, 31 | 1,626, 145, 103 | 40, 16, 11 |
 
-Half of the CPU time was idle, and a fleet's median trial and apply each took about 7 ms. So the largest fleet's one connection was probably
-saturated. That was not profiled, and the light load above hid it.
+Half of the CPU time was idle, and a fleet's median trial and apply each took about 7 ms. That suggested that the largest fleet's one
+connection was saturated. Runs with at most 1.1% steal time, on 16 Xeon cores of a busy machine, do not confirm it. They have the same options, and last 15 s:
+
+| Standard writes' p99 in ms, alternately | MariaDB | PostgreSQL | Ratio |
+|---|---|---|---|
+| Before d8747544 | 56 (one fleet profiled), 60, 37 | 25, 40 | 2.3, 1.5 |
+| After it, with more load from other programs | 88, 136, 224 | 50, 78, 64 | 1.8, 1.7, 3.5 |
+
+- In the run with 60 ms, the largest fleet, with 92 writes/s, had a p99 of 71 ms. One with 14 writes/s had 77 ms. In the profiled run, a fleet's trial
+  waited a median of 0.1 ms for the connection. Only in the two slowest runs was the largest fleet's median much higher, at 54 to 63 against 40 ms.
+- With `innodb_flush_log_at_trx_commit = 0`, one run gave 52 ms. So the apply's sync, which a second connection would hide from trials, is a small part.
+- Each trial and apply is simply slower. In the first pair, a fleet's median trial at the origin took 1.9 against 1.2 ms, and its apply 2.6 against 1.2 ms.
+- At 200/s, the server's log of all statements attributed 28% of their time to commits. Another 28% went to the 20 peers' reads of
+  `information_schema.triggers`, at 27 ms each. A member with its own server pays that only once per second.
 
 | Change | Result |
 |---|---|
 | PostgreSQL's filter of idempotency keys, now in the engine | Kept: one round trip and one statement less per write at its origin |
 | Fewer statements per request | Not done: each costs about 30 µs |
 | A cheaper comparison of definitions | Not done: it takes 3.4 ms of the server's CPU per second for ten tables |
-| A second connection for applies, and putbacks of many rows in one statement | Open. The higher load probably needs the first, and `bench large` both. |
+| Putbacks of many rows in one round trip | Kept: [three times faster](mysql-port.md#speed) |
+| A second connection for applies | Not done: see above. It would also make applies wait for the InnoDB locks of trials. |
+| Sending a trial's statements ahead, as `SupportsPipelining` does on PostgreSQL | Open, and the most likely way to the target |
 
 ## Runs on MySQL 8.4.2
 
@@ -84,16 +98,3 @@ CI runs MariaDB 10.11.19. With conda-forge's MySQL first on `PATH`, at fba8cbb0:
 | `recovery --mysql`, seeds 100 to 102 | No failure |
 | `dejima history run --database all --faults 40 --rate 40 --seed 7` | No violation in 2,866 writes |
 | The same with `--database mysql --kind kill-database --faults 16 --seed 8` | No violation in 2,028 writes and 8 kills of the server |
-
-## What a MySQL port needs
-
-The port is not built. The back end runs every trial on one connection and keeps no transaction open for a client, so the port should share the sessions of
-`frontends/sqlite_sessions`, and not follow the relay.
-
-| Need | What exists |
-|---|---|
-| Queries and prepared statements | `MysqlReader.execute_query` and `describe_statement`. It has no snapshots, and refuses `SHOW`, `SET` and `@@` variables, which the port must answer. |
-| Clients' quoting | `standardize_sql` converts backticks, backslashes and double-quoted strings. |
-| Types and errors | `connection.Result.fields` has the server's descriptors, and `Refusal.detail` its error number. |
-| Insert ids | `LAST_INSERT_ID()` would read the shared connection, so the port must substitute the session's value. |
-| Places that assume no port | `MysqlSystem.has_sql_port`, the manifest's `sql_url`, `mysql_origins` in the load generator, and the routes of the differential generator |
