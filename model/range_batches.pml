@@ -4,14 +4,17 @@
  *
  * A refused step aborts its batch and all later ones. The retry runs it as a probe, followed by a substitute
  * that takes its row, so that the other steps keep the rows which their members have accepted.
+ * An early abort acts on provisional votes of any open batch, so it may make a probe of any claim, but only
+ * until all members have once accepted that claim as a probe. The model allows fewer substitutions than the code.
  *
  * Safety: a claim commits with the first free row of its serial position, and is rejected only for that row.
- * Progress: every claim gets an outcome, and refusals abort the first batch at most three times in a row.
+ * Progress: every claim gets an outcome, and complete votes abort the first batch at most three times in a row.
  */
 #include "common.pml"
 
 #define MAX_OPEN_COUNT 2
 #define MAX_SUBSTITUTION_COUNT 2
+#define EARLY_CLAIM 1 /* With early aborts for every claim, the check passes in 8.9 million states. */
 #define ROW_COUNT CLAIM_COUNT
 
 mtype = { UNKNOWN, ACCEPTED, REFUSED };
@@ -26,11 +29,12 @@ mtype verdicts[CLAIM_COUNT * ROW_COUNT] = UNKNOWN;
 
 byte waiting[CLAIM_COUNT];
 byte waiting_count, arrived_count;
-byte probes, unsubstituted, finished; /* Sets of claims. */
+byte probes, unsubstituted, accepted_probes, finished; /* Sets of claims. */
+byte early_abort_count;
 byte retry_size; /* The waiting claims that the last aborted batch has evaluated. */
 byte refusal_count, fault_count;
 byte committed_row_count; /* Rows are taken in order, so this is the first free one. */
-byte step, other, row, claim, size;
+byte step, other, row, claim, size, refused;
 
 inline insert_waiting(position, value) {
     other = waiting_count;
@@ -92,7 +96,7 @@ inline insert_substitutes() {
     unsubstituted = 0
 }
 
-inline reset_scratch() { step = 0; other = 0; row = 0; claim = 0; size = 0 }
+inline reset_scratch() { step = 0; other = 0; row = 0; claim = 0; size = 0; refused = 0 }
 
 active proctype Owner() {
 end:
@@ -133,16 +137,16 @@ end:
             claim = batches[0].claims[step];
             if
             :: VERDICT(0, step) == REFUSED && !batches[0].is_probe[step] ->
-                unsubstituted = unsubstituted | BIT(claim)
+                refused = refused | BIT(claim)
 #ifndef SUBSTITUTE_WITHOUT_END
-            :: VERDICT(0, step) != REFUSED && unsubstituted && refusal_count >= MAX_SUBSTITUTION_COUNT ->
-                unsubstituted = unsubstituted | BIT(claim)
+            :: VERDICT(0, step) != REFUSED && refused && refusal_count >= MAX_SUBSTITUTION_COUNT ->
+                refused = refused | BIT(claim)
 #endif
             :: else
             fi
         }
         if
-        :: unsubstituted ->
+        :: refused ->
 #ifdef REJECT_AT_ABORT
             for (step : 0 .. batches[0].size - 1) {
                 /* It counts as rejected before all steps of the aborted batch. */
@@ -150,9 +154,10 @@ end:
                        verdicts[batches[0].claims[step] * ROW_COUNT + committed_row_count] != ACCEPTED)
             }
 #endif
-            probes = probes | unsubstituted;
+            probes = probes | refused;
+            unsubstituted = refused;
 #ifndef SUBSTITUTE_WITHOUT_END
-            unsubstituted = (refusal_count >= MAX_SUBSTITUTION_COUNT -> 0 : unsubstituted);
+            unsubstituted = (refusal_count >= MAX_SUBSTITUTION_COUNT -> 0 : refused);
 #endif
             refusal_count++;
             assert(refusal_count <= MAX_SUBSTITUTION_COUNT + 1);
@@ -169,7 +174,8 @@ end:
                 assert(batches[0].rows[step] == committed_row_count && !CONTAINS(finished, claim));
                 probes = probes & ~BIT(claim);
                 if
-                :: batches[0].is_probe[step] && VERDICT(0, step) == ACCEPTED -> insert_waiting(0, claim)
+                :: batches[0].is_probe[step] && VERDICT(0, step) == ACCEPTED ->
+                    insert_waiting(0, claim); accepted_probes = accepted_probes | BIT(claim)
                 :: else ->
                     finished = finished | BIT(claim);
                     committed_row_count = committed_row_count + !batches[0].is_probe[step]
@@ -177,6 +183,28 @@ end:
             }
             refusal_count = 0;
             remove_first_batch()
+        fi;
+        reset_scratch()
+    }
+
+    /* Some votes of any open batch refuse one step, rightly or not. */
+    :: atomic { open_count > 0 ->
+        if :: row = 0 :: open_count > 1 -> row = 1 fi;
+        select(step : 0 .. batches[row].size - 1);
+        claim = batches[row].claims[step];
+        if
+        :: claim != EARLY_CLAIM || CONTAINS(probes, claim)
+#ifndef ABORT_EARLY_WITHOUT_END
+        :: CONTAINS(accepted_probes, claim)
+#endif
+        :: else ->
+            early_abort_count++;
+            assert(early_abort_count == 1);
+            probes = probes | BIT(claim);
+            unsubstituted = BIT(claim);
+            retry_size = batches[row].size;
+            refusal_count = (row == 0 -> 0 : refusal_count);
+            do :: open_count > row -> requeue_last_batch() :: else -> break od
         fi;
         reset_scratch()
     }

@@ -495,3 +495,37 @@ def test_claim_takes_a_skipped_vehicle_that_was_returned_before_its_trial_ran():
     assert scenario.wait_for_status(booking) is Status.COMMITTED
     scenario.heal_and_check()
     assert get_assignments(scenario) == {0: 1}
+
+
+def test_refused_batch_is_retried_before_its_origins_and_predecessors_have_voted():
+    scenario = create_scenario("new.value = 10")
+    bookings = book_rides(scenario, range(FIRST_QUEUED_RIDE))
+    held_votes = scenario.hold_messages(Vote, sender="c")
+    bookings += book_rides(scenario, range(FIRST_QUEUED_RIDE, 24))
+    scenario.run_for(0.05)
+
+    assert scenario.get_counter("refused_range_batches") == 1
+    assert {each.status for each in bookings[FIRST_QUEUED_RIDE:]} == {Status.PENDING}
+    scenario.release_messages(held_votes)
+    statuses = list(map(scenario.wait_for_status, bookings))
+    assert statuses == [Status.REJECTED if ride == 10 else Status.COMMITTED for ride in range(24)]
+    check_assignments(scenario, bookings)
+
+
+def test_batch_that_has_overtaken_its_predecessor_at_a_member_aborts_at_once():
+    """The fleets' rule reads all vehicles, so the batches conflict there."""
+    scenario = create_scenario("(SELECT count(value) FROM vehicle) > 100")
+    bookings = book_rides(scenario, range(FIRST_QUEUED_RIDE))
+    scenario.run_for(0.003)
+    held_deltas = scenario.hold_messages(Delta, receiver="f")
+    bookings += book_rides(scenario, range(FIRST_QUEUED_RIDE, 24))
+    scenario.wait_until(lambda: len(held_deltas.packets) == 2)
+    scenario.run_for(0.01)
+    held_deltas.packets.reverse()
+
+    scenario.release_messages(held_deltas)
+    scenario.run_for(0.02)
+
+    assert scenario.get_counter("wounded_attempts") == 1
+    check_assignments(scenario, bookings)
+    assert {each.status for each in bookings} == {Status.COMMITTED}

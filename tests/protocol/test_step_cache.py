@@ -32,15 +32,19 @@ def run_bookings(scenario, worker_count, ride_count):
     bookings = book_rides(scenario, range(ride_count))
     statuses = Counter(map(scenario.wait_for_status, bookings))
     assert statuses == {Status.COMMITTED: ride_count - 1, Status.REJECTED: 1}
-    return bookings
 
 
 @with_and_without_workers
 def test_retry_after_a_rejection_reuses_the_other_steps(worker_count):
     scenario = create_scenario("new.value = 20")
+    scenario.add_workers(worker_count)
+    refusals = scenario.hold_messages(Vote, vote_type=VoteType.NO)
+    bookings = book_rides(scenario, range(60))
+    scenario.run_for(0.015)
 
-    bookings = run_bookings(scenario, worker_count, 60)
+    scenario.release_messages(refusals)
 
+    assert Counter(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED: 59, Status.REJECTED: 1}
     assert scenario.get_counter("refused_range_batches") == 1
     assert scenario.get_counter("reused_steps") >= 20
     assert scenario.get_counter("stale_trials") == 0
@@ -49,14 +53,15 @@ def test_retry_after_a_rejection_reuses_the_other_steps(worker_count):
 
 @with_and_without_workers
 def test_later_steps_run_again_if_the_substitute_takes_another_row(worker_count):
-    """The rides from 11 on cannot take vehicle 8, so it must go to ride 9."""
-    book_sql = BOOK.replace("AND value IS NULL", "AND value IS NULL AND (id <> 8 OR new.id <= 10)")
+    """Ride 13 can take no vehicle before 13, so vehicle 8 must go to ride 9."""
+    book_sql = BOOK.replace("AND value IS NULL", "AND value IS NULL AND (id >= 13 OR new.id < 13)")
     scenario = create_scenario("new.value = 8", book_sql=book_sql)
 
-    bookings = run_bookings(scenario, worker_count, 14)
+    run_bookings(scenario, worker_count, 14)
 
+    scenario.heal_and_check()
     assert get_assignments(scenario).get(8) in (9, 10)
-    check_assignments(scenario, bookings)
+    assert list(get_assignments(scenario)) == [*range(12), 13]
 
 
 @with_and_without_workers
@@ -107,6 +112,20 @@ def test_cancellation_does_not_follow_the_claims_of_an_aborted_batch_in_their_re
         is_insertion = [delta.steps[index][0][2] is None for index in sorted(delta.steps)]
         assert is_insertion == sorted(is_insertion)
     check_assignments(scenario, bookings)
+
+
+def test_later_steps_are_reused_if_the_rejected_claim_had_the_vehicle_of_a_cancellation():
+    scenario = create_scenario("new.value = 4")
+    assert scenario.wait_for_status(*book_rides(scenario, [0])) is Status.COMMITTED
+    bookings = book_rides(scenario, range(1, 4))
+    scenario.run_for(0.002)
+    cancellation = scenario.submit_transaction("a", SqlAction("DELETE FROM ride WHERE id = 0"))
+    bookings += book_rides(scenario, range(4, 14))
+
+    assert scenario.wait_for_status(cancellation) is Status.COMMITTED
+    check_assignments(scenario, bookings)
+    assert bookings[3].status is Status.REJECTED
+    assert scenario.get_counter("reused_steps") >= 5
 
 
 def run_claims(engine, entries, predecessors=()):

@@ -24,6 +24,9 @@ from dejima.protocol.attempts.participant_state import (
 from dejima.protocol.sequencer.locks import PEER_LOCK
 from dejima.protocol.trial_runner import DiscardedTrialError, Evaluation
 
+_MAX_PARTIAL_FRACTION = 0.75
+"""Of a batch's steps. A trial of more saves little, and is lost if it needs a row that the others return."""
+
 
 class StepCache:
     """Serves the first trial of one batch."""
@@ -92,7 +95,7 @@ class StepCache:
                 reused_count += 1
                 continue
             end = len(steps) if cached else self._find_cached_index(start)
-            if end - start == len(steps):
+            if end - start > _MAX_PARTIAL_FRACTION * len(steps):
                 return None
             skipped_base = list(chain.from_iterable(base[self._applied_step_count :]))
             try:

@@ -3,7 +3,7 @@
 A write arrives as the first delta of its origin's attempt. That attempt gets no yes vote here: it stays open
 as a ticket until a batch commits the write, or until a vote to abort returns the write or its refusal.
 
-A refused step aborts its batch and the later ones. The retry runs that step as a probe, so that its refusal
+The first refusal aborts a batch and the later ones. The retry runs that step as a probe, so that its refusal
 has a position in the serial order, and gives its rows to a substitute. The other steps thus keep the rows
 that their members have accepted (model/range_batches.pml, journal/range-batches.md).
 """
@@ -13,7 +13,7 @@ from collections import deque
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import chain, takewhile
+from itertools import chain, islice, takewhile
 from random import Random
 
 from dejima.engine.amendments.versions import EARLY_ROUND
@@ -36,20 +36,22 @@ from dejima.protocol.clock import Clock
 from dejima.protocol.consensus.delivery import Delivery
 from dejima.protocol.contention.ranges import STALL_TICKS, ClaimedRange, ClaimedRanges
 from dejima.protocol.membership.view import MembershipView
-from dejima.protocol.messages import Batch, Delta, Finished, Progress
+from dejima.protocol.messages import Batch, Delta, Finished, Progress, VoteType
 from dejima.protocol.outbox import Outbox
-from dejima.protocol.refusals import create_transfer_refusal
+from dejima.protocol.refusals import RULE_CODES, create_transfer_refusal
 from dejima.protocol.sequencer.ordering import TimestampOrder
 from dejima.protocol.transactions.retries import BATCH_DEPENDENT_CODES
 
 MAX_BATCH_SIZE = 32
-_MAX_COLLECTING_COUNT = 2
-"""One more may start if it is full. A smaller one would only wait for the proposals of the others."""
+_USUAL_COLLECTING_COUNT = 2
+"""A further small batch would only wait for the proposals of the others."""
+_MAX_COLLECTING_COUNT = 4
+"""With full batches and retries."""
 _MIN_OVERLOAD_COUNT = 3 * MAX_BATCH_SIZE
 """A shorter queue is late because a member is slow, and empties with the next batches."""
 _BATCH_INTERVAL_SECONDS = 0.008
 """While a batch collects votes. Each batch is proposed a round of the witnesses after the one before it."""
-_MAX_SUBSTITUTION_COUNT = 2
+_MAX_SUBSTITUTION_COUNT = 4
 """After this many refused batches in a row, all steps behind the first refused one become probes."""
 _MAX_ABORT_COUNT = 4
 """A write whose batches abort this often for other reasons than a refusal returns to its origin."""
@@ -66,8 +68,12 @@ class _Write:
     """Otherwise it changes the rows at the head of the range, as a cancellation does."""
     is_probe: bool = False
     needs_substitute: bool = False
-    is_retried: bool = False
-    """A refusal has aborted its batch, in which it had the same position."""
+    refused_number: int = 0
+    """Until its retry starts, the number of its batch that a refusal has aborted."""
+    refused_batch_count: int = 0
+    """Since one of its batches last committed."""
+    was_probe: bool = False
+    """All members have accepted it as a probe, so its refusal may have been provisional."""
     abort_count: int = 0
     cache_entry: StepCacheEntry = field(default_factory=StepCacheEntry)
 
@@ -98,6 +104,7 @@ class RangeScheduler:
     def start_batches(self) -> None:
         self._alarm.time = math.inf
         for claimed, queue in list(self.queues.items()):
+            queue.abort_batch_early()
             if queue.waiting:
                 self._alarm.time = min(self._alarm.time, queue.start_batch())
             elif not queue.batches:
@@ -133,8 +140,6 @@ class RangeQueue(BatchPolicy):
         self.batches: dict[CoordinatorState, dict[int, _Write]] = {}
         """The undecided ones in execution order, each with its writes by step index."""
         self._next_start_time = 0.0
-        self._refused_batch_count = 0
-        """Since the last proposal."""
         self._report_tick = scheduler.clock.tick
         """When the last batch committed, or the origins were last told that none does."""
 
@@ -145,10 +150,10 @@ class RangeQueue(BatchPolicy):
         if CoordinatorPhase.PRIVATE in phases or not scheduler.ranges.may_start_trial(self._range):
             return math.inf
         if collecting_count := phases.count(CoordinatorPhase.COLLECTING):
-            is_full = len(self.waiting) >= MAX_BATCH_SIZE
-            if collecting_count >= _MAX_COLLECTING_COUNT + is_full:
+            is_urgent = len(self.waiting) >= MAX_BATCH_SIZE or self.waiting[0].refused_number
+            if collecting_count >= (_MAX_COLLECTING_COUNT if is_urgent else _USUAL_COLLECTING_COUNT):
                 return math.inf
-            if now < self._next_start_time and not is_full:
+            if now < self._next_start_time and not is_urgent:
                 return self._next_start_time
         if writes := self._take_writes():
             self._next_start_time = now + _BATCH_INTERVAL_SECONDS
@@ -159,12 +164,15 @@ class RangeQueue(BatchPolicy):
         scheduler, clock = self._scheduler, self._scheduler.clock
         limit_ms = scheduler.membership_view.alliance.settings.max_queue_delay_ms
         late_time = clock.now - limit_ms / 1000
-        while len(self.waiting) > _MIN_OVERLOAD_COUNT and not self.waiting[0].is_retried:
-            if max(self.waiting[0].ticket.start_time, clock.get_backlog_end_time()) >= late_time:
+        # The refusal of a write that has had a trial would change the rows of the later ones.
+        new_writes = (each for each in self.waiting if not (each.refused_number or each.cache_entry.cached))
+        for write in list(islice(new_writes, max(0, len(self.waiting) - _MIN_OVERLOAD_COUNT))):
+            if max(write.ticket.start_time, clock.get_backlog_end_time()) >= late_time:
                 break
             message = f"the write could not start within max_queue_delay_ms={limit_ms}"
             refusal = Refusal(Status.OVERLOADED, "queue_timeout", message, scheduler.membership_view.name)
-            scheduler.refuse_write(self.waiting.popleft(), refusal)
+            self.waiting.remove(write)
+            scheduler.refuse_write(write, refusal)
         if clock.tick - self._report_tick >= STALL_TICKS + clock.slack_ticks:
             self._report_tick = clock.tick
             for write in chain(self.waiting, *(writes.values() for writes in self.batches.values())):
@@ -180,8 +188,31 @@ class RangeQueue(BatchPolicy):
             ):
                 return scheduler.coordinator.abort_attempt(attempt, Interrupted())
 
-    def handle_proposal(self, attempt: CoordinatorState) -> None:
-        self._refused_batch_count = 0
+    def abort_batch_early(self) -> None:
+        """Abort the first batch that is refused or deadlocked, without awaiting its other votes."""
+        scheduler, has_blocked_predecessor = self._scheduler, False
+        for attempt in self.batches:
+            if attempt.phase is not CoordinatorPhase.COLLECTING:
+                continue
+            if attempt.is_wounded and has_blocked_predecessor:  # It has overtaken that one at a member.
+                scheduler.outbox.counters["wounded_attempts"] += 1
+                return scheduler.coordinator.abort_attempt(attempt, Conflict())
+            if refusals := self._find_early_refusals(attempt):
+                return scheduler.coordinator.abort_attempt(attempt, StepsRefused(refusals))
+            has_blocked_predecessor |= VoteType.BLOCKED in attempt.non_yes_votes.values()
+
+    def _find_early_refusals(self, attempt: CoordinatorState) -> dict[int, Refusal]:
+        """These are provisional. They only select the probes, whose refusals a commit makes final."""
+        if set(attempt.non_yes_votes.values()) != {VoteType.NO}:
+            return {}
+        writes, cascade = self.batches[attempt], attempt.participation.cascade
+        refusals = {
+            index: refusal
+            for index, refusal in attempt.collect_refusals().items()
+            if index in writes and not writes[index].is_probe and cascade.is_step_shared(index)
+        }
+        are_rules = all(each.code in RULE_CODES for each in refusals.values())
+        return refusals if are_rules and not any(writes[index].was_probe for index in refusals) else {}
 
     def handle_local_commit(self, attempt: CoordinatorState) -> None:
         """This peer has refused every step."""
@@ -204,7 +235,7 @@ class RangeQueue(BatchPolicy):
                     number, (scheduler.membership_view.name, refusal.peer), refuse_write
                 )
             elif write.is_probe:
-                write.is_probe = False
+                write.is_probe, write.was_probe, write.refused_batch_count = False, True, 0
                 self.waiting.appendleft(write)
             else:
                 steps_by_origin.setdefault(write.delta.header.coordinator, []).append(index)
@@ -249,14 +280,13 @@ class RangeQueue(BatchPolicy):
     def _select_probes(
         self, writes: dict[int, _Write], refusals: dict[int, Refusal], batch: ParticipantState
     ) -> None:
-        may_substitute = self._refused_batch_count < _MAX_SUBSTITUTION_COUNT
-        self._refused_batch_count += 1
+        refused_batch_count = max((write.refused_batch_count for write in writes.values()), default=0)
+        may_substitute = refused_batch_count < _MAX_SUBSTITUTION_COUNT
         self._scheduler.outbox.counters["refused_range_batches"] += 1
         is_past_refusal = False
-        for write in self.waiting:
-            write.is_retried = False
         for index, write in writes.items():
-            refusal, write.is_retried = refusals.get(index), True
+            refusal, write.refused_number = refusals.get(index), batch.header.number
+            write.refused_batch_count += 1
             if refusal is not None and refusal.code in BATCH_DEPENDENT_CODES:
                 self._scheduler.refuse_write(write)
             elif refusal is not None and not write.is_probe and batch.cascade.is_step_shared(index):
@@ -268,12 +298,14 @@ class RangeQueue(BatchPolicy):
     def _take_writes(self) -> list[_Write]:
         waiting = self.waiting
         writes: list[_Write] = []
-        while waiting and (waiting[0].is_retried or not waiting[0].is_open()):
+        while waiting and (waiting[0].refused_number or not waiting[0].is_open()):
+            if writes and waiting[0].refused_number not in (0, writes[0].refused_number):
+                break
             if (write := waiting.popleft()).is_open():
                 writes.append(write)
         if writes:
             return self._add_substitutes(deque(writes))
-        while waiting and len(writes) < MAX_BATCH_SIZE and not waiting[0].is_retried:
+        while waiting and len(writes) < MAX_BATCH_SIZE and not waiting[0].refused_number:
             if writes and writes[0].cache_entry.cached and writes[-1].is_claim and not waiting[0].is_claim:
                 break  # The claims of an aborted batch would take other rows.
             if (write := waiting.popleft()).is_open():
@@ -287,14 +319,17 @@ class RangeQueue(BatchPolicy):
         writes = []
         while retried:
             writes.append(write := retried.popleft())
-            needs_substitute, write.needs_substitute, write.is_retried = write.needs_substitute, False, False
-            if not (needs_substitute and retried):
-                continue
+            needs_substitute, write.needs_substitute, write.refused_number = write.needs_substitute, False, 0
+            if not (needs_substitute and (retried or (self.waiting and self.waiting[0].cache_entry.cached))):
+                continue  # No later claim has a row that it could lose.
             if (substitute := self._find_substitute()) is not None:
                 self.waiting.remove(substitute)
-                retried.appendleft(substitute)
-            elif _may_substitute(retried[-1]):
-                retried.rotate()
+            elif retried and _may_substitute(retried[-1]):
+                substitute = retried.pop()
+            else:
+                continue
+            substitute.cache_entry.cached = None  # After an invalid result, all later steps would run again.
+            retried.appendleft(substitute)
         return writes
 
     def _find_substitute(self) -> _Write | None:
@@ -307,6 +342,10 @@ class RangeQueue(BatchPolicy):
 
     def _start_attempt(self, writes: list[_Write]) -> None:
         scheduler = self._scheduler
+        head = _list_head_writes(writes)
+        if not all(write.cache_entry.cached for write in head):
+            for write in head:  # A trial that only skips the rows of the others would miss a returned one.
+                write.cache_entry.cached = None
         steps = dict(
             zip(sorted(scheduler.random.sample(_STEP_INDEX_RANGE, len(writes))), writes, strict=True)
         )
@@ -359,6 +398,17 @@ class RangeQueue(BatchPolicy):
                 self._scheduler.outbox.send(
                     origin, Finished(number, complete_steps, attempt.select_replies(complete_steps))
                 )
+
+
+def _list_head_writes(writes: list[_Write]) -> list[_Write]:
+    """Return the writes at the start of a batch that return rows, and the claims that take those rows."""
+    row_count = 0
+    for index, write in enumerate(writes):
+        if write.is_claim and not row_count:
+            return writes[:index]
+        if not write.is_probe:
+            row_count += -1 if write.is_claim else 1
+    return writes
 
 
 def _may_substitute(write: _Write) -> bool:

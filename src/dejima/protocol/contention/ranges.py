@@ -30,7 +30,7 @@ _MIN_CONTENDED_COUNT = 2
 _MIN_CONFLICT_COUNT = 3
 """Fewer attempts that need one key, other than that of an ordered claim, only pipeline."""
 _MAX_WRITER_COUNT = MAX_PREDECESSOR_COUNT * 3 // 4
-_MAX_UNDECIDED_COUNT = 4
+_MAX_UNDECIDED_COUNT = 5
 """Of a range with a queue. Each attempt in the chain delays the next batch by a round of the witnesses."""
 _MAX_TRIAL_QUEUE_LENGTH = 96
 _IDLE_TICKS = 5
