@@ -5,7 +5,7 @@ import pytest
 from dejima.config.model import Settings, Share
 from dejima.engine.interface import Step
 from dejima.engine.jobs import Apply, RunTrials, Sync
-from dejima.model.transactions import Status
+from dejima.model.transactions import Statement, Status
 from dejima.protocol.consensus.witness_messages import Accept
 from dejima.protocol.interface import Captured
 from dejima.protocol.messages import Delta, TurnGrant, Vote
@@ -188,6 +188,28 @@ def test_interactive_commits_share_an_attempt_and_survive_the_rejection_of_one()
     statuses = commit_sessions(scenario, add_value(1, 2), add_value(10, 3), add_value(1, 4))
     assert statuses == [Status.COMMITTED, Status.REJECTED, Status.COMMITTED]
     assert len(scenario.list_messages(Accept, receiver="w1")) == 2
+
+
+@pytest.mark.parametrize("has_digest", [False, True])
+def test_local_and_shared_interactive_commits_share_separate_attempts(has_digest):
+    member = (f"{SCHEMA} CREATE TABLE note (id INTEGER PRIMARY KEY);", MEMBER[1])
+    scenario = create_rule_scenario(a=member, b=MEMBER)
+
+    def commit_relayed_sessions(*row_ids):
+        sessions = []
+        for row_id in row_ids:
+            for action in (SqlAction(f"INSERT INTO note VALUES ({row_id})"), add_value(1, row_id)):
+                sessions.append(session := NativeSession(scenario))
+                session.execute_action(action)
+                session.captured.statements = [Statement(f"digest{len(sessions)}x{row_id}")] * has_digest
+                session.commit_work()
+        scenario.wait_until(lambda: all(session.outcomes for session in sessions))
+        assert {session.outcomes[0].status for session in sessions} == {Status.COMMITTED}
+
+    commit_relayed_sessions(1)
+    commit_relayed_sessions(2, 3)
+    assert scenario.get_counter("coalesced_writes") == 4
+    assert scenario.get_counter("aborted_attempts") == 0
 
 
 def test_no_step_of_a_batch_changes_what_an_interactive_one_has_read():

@@ -4,6 +4,7 @@ import re
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
+from operator import itemgetter
 
 from dejima.engine.interface import Accepted
 from dejima.model.changes import LockSet, RowUpdate
@@ -14,6 +15,7 @@ from dejima.protocol.messages import Delegate, Hint
 from dejima.protocol.sequencer.locks import LockOwner
 
 _LITERAL = re.compile(r"'[^']*'|\b\d+\b")
+_get_name = itemgetter(0)
 
 
 @lru_cache(256)
@@ -96,8 +98,13 @@ class Transaction:
     """What this peer has delegated to a neighbor."""
 
     def get_template(self) -> int:
-        """Return a cache key that is equal for writes that differ only in their literals."""
-        if self.template is None:
+        """Return a cache key that is equal for writes that differ only in their literals.
+
+        That of an interactive transaction follows from its locks, because a relayed one has no `statements`.
+        """
+        if self.template is None and self.session_locks is not None:
+            self.template = hash(frozenset(map(_get_name, self.session_locks)))
+        elif self.template is None:
             self.template = sum([_hash_template(statement.sql[:1024]) for statement in self.statements[:16]])
         return self.template
 
