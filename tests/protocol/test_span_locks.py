@@ -54,3 +54,17 @@ def test_lock_table_finds_the_same_conflicts_as_a_comparison_of_each_pair(held_s
 
     expected = {owner for owner in owners if have_conflict(owner.held_locks, requested)}
     assert set(table.list_holders(LockOwner((9, "a", 0)), requested)) == expected
+
+
+@given(LOCK_SETS, LOCK_SETS, LOCK_SETS)
+def test_transfer_adds_the_locks_of_the_source_to_those_of_the_target(source_locks, target_locks, requested):
+    table, (source, target, requester) = LockTable(), [LockOwner((index, "a", 0)) for index in range(3)]
+    table.grant(source, source_locks.copy())
+    table.grant(target, target_locks.copy())
+    with patch("dejima.protocol.sequencer.span_locks._SWEEP_INTERVAL", 1):
+        table.transfer(source, target)
+
+    has_conflict = have_conflict(source_locks, requested) or have_conflict(target_locks, requested)
+    assert table.list_holders(requester, requested) == [target] * has_conflict
+    table.release(target)
+    assert not (table.list_holders(requester, requested) or table.written_keys or source.held_locks)

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Container
 
-from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet
+from dejima.model.changes import EXCLUSIVE, READ, WRITE, LockKey, LockSet, merge_locks
 from dejima.model.spans import HAS_SPANS, SPAN
 from dejima.protocol.sequencer.span_locks import SpanLocks
 from dejima.protocol.tracing import Trace
@@ -46,12 +46,20 @@ def select_missing(locks: LockSet, held: LockSet) -> LockSet:
     return missing | {HAS_SPANS: 0} if HAS_SPANS in locks else missing
 
 
+def _add_held_locks(owner: LockOwner, locks: LockSet) -> None:
+    if owner.held_locks:
+        merge_locks(owner.held_locks, locks)
+    else:
+        owner.held_locks = locks
+
+
 class _LockIndex:
     """Finds the owners that conflict with a lock set, in time proportional to that set."""
 
     def __init__(self) -> None:
-        self._readers: dict[LockKey, list[LockOwner]] = {}
-        self._writers: dict[LockKey, list[LockOwner]] = {}
+        self._readers: dict[LockKey, dict[LockOwner, None]] = {}
+        self._writers: dict[LockKey, dict[LockOwner, None]] = {}
+        """Not lists: all writers of a table share its key, and one removal would search through them."""
         self.written_keys = self._writers.keys()
         self._spans = SpanLocks[LockOwner]()
 
@@ -61,9 +69,9 @@ class _LockIndex:
         readers, writers = self._readers, self._writers
         for key, mode in locks.items():
             if mode & READ:
-                readers.setdefault(key, []).append(owner)
+                readers.setdefault(key, {})[owner] = None
             if mode & WRITE:
-                writers.setdefault(key, []).append(owner)
+                writers.setdefault(key, {})[owner] = None
         if self._spans.names:
             self._spans.add_locks(owner, locks)
 
@@ -73,11 +81,25 @@ class _LockIndex:
         readers, writers = self._readers, self._writers
         for key, mode in locks.items():
             if mode & READ and len(owners := readers.pop(key)) > 1:
-                owners.remove(owner)
+                del owners[owner]
                 readers[key] = owners
             if mode & WRITE and len(owners := writers.pop(key)) > 1:
-                owners.remove(owner)
+                del owners[owner]
                 writers[key] = owners
+
+    def replace_owner(self, source: LockOwner, target: LockOwner, locks: LockSet) -> None:
+        """`locks` are all those of `source`."""
+        readers, writers = self._readers, self._writers
+        for key, mode in locks.items():
+            if mode & READ:
+                owners = readers[key]
+                owners[target] = owners.pop(source)
+            if mode & WRITE:
+                owners = writers[key]
+                owners[target] = owners.pop(source)
+        if self._spans.names:
+            self._spans.add_locks(target, locks)  # First, because a removal can forget the unused names.
+            self._spans.remove_owner(source)
 
     def list_owners(self) -> list[LockOwner]:
         owner_lists = (*self._readers.values(), *self._writers.values())
@@ -146,8 +168,8 @@ class LockTable:
             locks = {PEER_LOCK: READ} | locks
         if owner.awaited_locks is not None:
             self._stop_waiting(owner)
-        if held := owner.held_locks:
-            locks = select_missing(locks, held)
+        if (held := owner.held_locks) and not (locks := select_missing(locks, held)):
+            return True
         blockers = owner.blockers
         for holder in self._holders.find_conflicts(locks, owner):
             if holder is not owner and holder not in inherited_from:
@@ -157,7 +179,8 @@ class LockTable:
             if waiter.rank < owner.rank:
                 blockers[waiter] = None
         if not blockers:
-            self.grant(owner, locks)
+            _add_held_locks(owner, locks)
+            self._holders.add(owner, locks)
             return True
         owner.awaited_locks = locks
         self.blocked.append(owner)
@@ -185,26 +208,24 @@ class LockTable:
 
     def has_conflict(self, locks: LockSet, owner: LockOwner | None = None) -> bool:
         """Return whether anyone but `owner` holds a conflicting lock, or awaits one that `owner` lacks."""
-        if owner is not None and owner.held_locks:
-            locks = select_missing(locks, owner.held_locks)
+        if owner is not None and owner.held_locks and not (locks := select_missing(locks, owner.held_locks)):
+            return False
         conflicts = self._holders.find_conflicts(locks, owner) + self._waiters.find_conflicts(locks, owner)
         return any(other is not owner for other in conflicts)
 
     def grant(self, owner: LockOwner, locks: LockSet) -> None:
         """Add `locks` to what `owner` holds, without checking for conflicts. The table may keep `locks`."""
-        if held := owner.held_locks:
-            locks = select_missing(locks, held)
-            for key, mode in locks.items():
-                held[key] = mode | held.get(key, 0)
-        else:
-            owner.held_locks = locks
+        if owner.held_locks:
+            locks = select_missing(locks, owner.held_locks)
+        _add_held_locks(owner, locks)
         self._holders.add(owner, locks)
 
     def transfer(self, source: LockOwner, target: LockOwner) -> None:
         """Make `target` hold the locks of `source`, so that nobody can take them in between."""
-        locks = source.held_locks.copy()
+        locks, source.held_locks = source.held_locks, {}
+        self._holders.replace_owner(source, target, locks)
+        _add_held_locks(target, locks.copy())
         self.release(source)
-        self.grant(target, locks)
 
     def release(self, owner: LockOwner) -> None:
         if self._exclusive_owners:
