@@ -205,6 +205,8 @@ class InterleavedBatch:
             raise
         finally:
             _stop_tasks(all_tasks)
+            for task in all_tasks:
+                del task.trial  # Only a garbage collection would free that reference cycle.
 
     def keep_operations(self, operations: Sequence[Operation]) -> None:
         """Continue the server's transaction if it holds exactly `operations`, in any order."""
