@@ -165,6 +165,30 @@ def test_query_of_another_table_needs_no_replay(database, switched_connections, 
     assert not switched_connections
 
 
+@pytest.mark.parametrize("other_steps", [[], [[build_step(add_fare(1, 3))]]])
+def test_write_of_another_row_needs_no_replay_of_an_earlier_step(database, switched_connections, other_steps):
+    steps = [build_steps(database, 10)["replay"], build_step("UPDATE meter SET max_fare = 9 WHERE id = 2")]
+    [trial, *_], round_trip_count = run_trials(database, steps, *other_steps)
+    assert [len(step.operations) for step in trial.steps] == [1, 2]
+    assert (round_trip_count, switched_connections) == (1, set())
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "UPDATE meter SET max_fare = max_fare + 1 WHERE id = 1 RETURNING max_fare - 1",
+        "UPDATE cab SET fare = (SELECT max_fare FROM meter WHERE id = 1) WHERE id = 2 RETURNING fare",
+        "SELECT max(max_fare) FROM meter",
+    ],
+)
+@pytest.mark.parametrize("other_steps", [[], [[build_step(add_fare(1, 3))]]])
+def test_step_sees_the_replay_of_an_earlier_one_that_it_reads(database, sql, other_steps):
+    step_lists = [build_steps(database, 10)["replay"], build_step(sql)], *other_steps
+    for _ in range(3):  # Only the first run does not expect the conflict.
+        [trial, *_] = database.run_trials(list(map(TrialRequest, step_lists)))
+        assert trial.steps[1].results[0].rows == [(20,)]
+
+
 def test_replay_with_triggers_off_has_its_own_connection(database, switched_connections):
     steps = build_steps(database, 10)
     run_trials(database, [steps["replay_and_own_read"]], [steps["one_statement"]])

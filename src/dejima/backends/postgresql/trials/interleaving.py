@@ -59,6 +59,8 @@ class StepTask(TrialState):
         """Readings of the batch's logical clock."""
         self.sent_count = 0
         """The server holds `operations[:sent_count]`."""
+        self.is_hidden = False
+        """Another step's statement has run without its replay, so no later step may conflict with it."""
         self.needs_rollback = False
         """The server holds undone operations that this step must not see."""
         self.has_lost_transaction = False
@@ -101,6 +103,14 @@ class StepTask(TrialState):
     def hold_transaction(self) -> NoReturn:
         raise InterleavingError
 
+    def may_depend_on(self, other: "StepTask") -> bool:
+        """Return whether `request` or one of `followers` may read the unsent operations of `other`."""
+        assert self.request is not None
+        return not all(
+            query.is_independent_of(other.operations, other.sent_count)
+            for query, *_ in (self.request, *self.followers)
+        )
+
     def admits_successor(self, successor: "StepTask") -> bool:
         """Return whether `successor` can begin in the next round, whose replays precede its statements."""
         if self.request is None:
@@ -117,6 +127,7 @@ class TaskSequence:
         self.context = copy_context()
         self.needs_rollback = False
         """The server holds undone operations of an ended step."""
+        self.expects_conflict = False
 
     def order_tasks(self) -> None:
         """Consecutive steps with one mode of a key form a group, which follows the previous group."""
@@ -128,13 +139,17 @@ class TaskSequence:
                     _, group, previous_group = groups[key] = mode, [], group
                 group.append(task)
                 task.predecessors += previous_group
+            self.expects_conflict |= bool(task.predecessors)
 
     def list_valid_results(self) -> list[StepResult]:
         """Return the results of the longest prefix of steps that no later step has affected."""
         results: list[StepResult] = []
         read_times: dict[LockKey, float] = {}
         write_times: dict[LockKey, float] = {}
-        is_serial = all(first.end_time < second.start_time for first, second in pairwise(self.tasks))
+        is_serial = all(
+            first.end_time < second.start_time and not first.is_hidden
+            for first, second in pairwise(self.tasks)
+        )
         for task in reversed(self.tasks):
             conflict_time = math.inf
             for key, mode in () if is_serial else task.locks.items():
@@ -149,7 +164,8 @@ class TaskSequence:
                         min(conflict_time, read_time),
                         min(write_time, task.start_time),
                     )
-            if task.result is None or conflict_time <= task.end_time:
+            is_overlapped = conflict_time < math.inf if task.is_hidden else conflict_time <= task.end_time
+            if task.result is None or is_overlapped:
                 results.clear()
             else:
                 results.append(task.result)
@@ -326,7 +342,11 @@ class InterleavedBatch:
         return [call], followers
 
     def _queue_unsent_operations(self, requesters: Sequence[StepTask]) -> None:
-        """Leave out those of a trial whose statements in this round cannot depend on them."""
+        """Leave out those of a trial whose statements in this round cannot depend on them.
+
+        If its steps are not expected to conflict, each replay is sent only for the statements of its own
+        step. One of a table with triggers would switch the role, which expires the connection's plans.
+        """
         for trial in dict.fromkeys(task.trial for task in self._unfinished_tasks):
             unsent = [
                 task
@@ -335,14 +355,14 @@ class InterleavedBatch:
                 and (task.is_admitted or task.request is None)
                 and not task.needs_rollback
             ]
-            if unsent and not all(
-                query.is_independent_of(task.operations, task.sent_count)
-                for each in requesters
-                if each.trial is trial and each.request
-                for query, *_ in (each.request, *each.followers)
-                for task in unsent
-            ):
-                for task in unsent:
+            own_requesters = [each for each in requesters if each.trial is trial] if unsent else []
+            if not any(each.may_depend_on(task) for each in own_requesters for task in unsent):
+                continue
+            for task in unsent:
+                may_hide = task.step.replay and not (task.step.is_partial or trial.expects_conflict)
+                if may_hide and not (task in own_requesters and task.may_depend_on(task)):
+                    task.is_hidden = True
+                else:
                     self._add_operations(task)
         try:
             self._transaction.queue_state()
