@@ -10,7 +10,7 @@ from pathlib import Path
 GC_THRESHOLDS = (10_000, 10, 100)
 """For work whose pauses delay no write."""
 SERVING_GC_THRESHOLDS = (1_000, 2, 300)
-"""A young collection then takes about 3 ms at most, instead of 35 (journal/frames.md)."""
+"""A young collection then rarely takes over 3 ms, instead of up to 35 (journal/frames.md)."""
 MAX_FREE_HEAP_BYTES = 4 << 20
 IDLE_INTERVAL_SECONDS = 5.0
 MAX_IDLE_CPU_SECONDS = 0.02
