@@ -16,7 +16,7 @@ from dejima.config.model import (
     SharedTable,
 )
 from dejima.model.transactions import Status
-from dejima.protocol.messages import Delta, Proceed
+from dejima.protocol.messages import Delta, Proceed, Vote, VoteType
 from dejima.verification.simulation.database import ReusableDatabase
 from dejima.verification.simulation.network import Conditions
 from tests.protocol.scenarios import Scenario, SqlAction
@@ -32,20 +32,25 @@ RECEIPTS = f"{VIEW} ride WHERE NOT EXISTS (SELECT 1 FROM hidden WHERE hidden.id 
 SECRET, REJECTED_RIDE, VISIBLE_RIDE = 777, 50, 60
 
 
-def create_scenario(receipt_groups, book_sql=BOOK, **settings):
-    rule = RejectRule(f"new.id = {REJECTED_RIDE}", "refused")
+def create_scenario(receipt_groups, book_sql=BOOK, filter_peer="d", **settings):
+    """`filter_peer` has the view of the receipts. Another one than d gets the rides from d."""
+    rule, flag_group = RejectRule(f"new.id = {REJECTED_RIDE}", "refused"), f"{filter_peer}i"
     shares = {
         "a": [Share("ad", "ride", f"{VIEW} ride"), Share("ai", "hidden", f"{VIEW} hidden")],
-        "i": [Share(group, "hidden", f"{VIEW} hidden", reject=(rule,)) for group in ("ai", "di")],
-        "d": [Share("ad", "ride", f"{VIEW} ride", book_sql), Share("di", "hidden", f"{VIEW} hidden")],
+        "i": [Share(group, "hidden", f"{VIEW} hidden", reject=(rule,)) for group in ("ai", flag_group)],
+        "d": [Share("ad", "ride", f"{VIEW} ride", book_sql)],
         "x": [],
     }
+    if filter_peer != "d":
+        shares[filter_peer] = [Share(f"d{filter_peer}", "ride", f"{VIEW} ride")]
+        shares["d"] += shares[filter_peer]
+    shares[filter_peer].append(Share(flag_group, "hidden", f"{VIEW} hidden"))
     for group in receipt_groups:
-        shares["d"].append(Share(group, "receipt", RECEIPTS, "reject", "reject", "reject"))
-        shares[group.replace("d", "")].append(Share(group, "receipt", f"{VIEW} receipt"))
+        shares[filter_peer].append(Share(group, "receipt", RECEIPTS, "reject", "reject", "reject"))
+        shares[group.replace(filter_peer, "")].append(Share(group, "receipt", f"{VIEW} receipt"))
     groups = {
         name: Group(tuple(name), {share.table: TABLE for share in shares[name[0]] if share.group == name})
-        for name in ("ad", "ai", "di", "dx")
+        for name in sorted({share.group for each in shares.values() for share in each})
     }
     witnesses = {"main": ("w1", "w2", "w3")}
     alliance = Alliance(
@@ -131,4 +136,19 @@ def test_refusal_after_the_last_withheld_step_keeps_the_batch(is_refused_step_wi
     first_delta = scenario.list_messages(Delta, receiver="i")[0]
     assert list(first_delta.steps) == [0, 1, 2, 4]
     assert bool(scenario.list_messages(Proceed, number=first_delta.header.number)) != is_refused_step_withheld
+    assert list_leaked_rows(scenario) == []
+
+
+def test_refusal_of_a_probe_releases_none_of_its_rows():
+    """The refusal of i precedes the first vote of f, so the owner repeats the write as a probe."""
+    scenario = create_scenario(["fx"], filter_peer="f", coalescing=False)
+    bookings = [book_ride(scenario, ride_id, is_hidden=False) for ride_id in (1, 2, 3)]
+    rejected_booking = book_ride(scenario, REJECTED_RIDE)
+    held_votes = scenario.hold_messages(Vote, receiver="d", vote_type=VoteType.WAITING)
+    scenario.wait_until(lambda: scenario.get_counter("refused_range_batches"))
+    scenario.release_messages(held_votes)
+
+    assert scenario.wait_for_status(rejected_booking) is Status.REJECTED
+    assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
+    assert any(delta.header.batch and delta.header.batch.probes for delta in scenario.list_messages(Delta))
     assert list_leaked_rows(scenario) == []

@@ -481,7 +481,7 @@ class Coordinator:
             if attempt.votes[peer].vote_type is VoteType.WAITING
         ):
             return  # A `Proceed` is unanswered.
-        if unsettled_steps := attempt.list_unsettled_steps():
+        if unsettled_steps := attempt.list_unsettled_steps() or self._list_unsettled_probes(attempt):
             return self.abort_attempt(attempt, StepsUnsettled(unsettled_steps))
         if self._withhold_after_refusal(attempt):
             return
@@ -506,6 +506,24 @@ class Coordinator:
                 self.abort_attempt(attempt, Failed(_explain_non_convergence(attempt, refusal)))
         else:
             self._refuse_steps(attempt)
+
+    def _list_unsettled_probes(self, attempt: CoordinatorState) -> tuple[int, ...]:
+        """Return the refused probes whose changes could have hidden what a waiting peer withholds."""
+        header, votes = attempt.participation.header, attempt.votes
+        if header.batch is None or not header.batch.probes:
+            return ()
+        order = ReleaseOrder(self._membership_view.alliance, header, votes)
+        waiting = [peer for peer, kind in attempt.non_yes_votes.items() if kind is VoteType.WAITING]
+        steps = {
+            index
+            for peer, vote in votes.items()
+            for index in header.batch.probes.intersection(vote.refusals or ())
+            if attempt.participation.cascade.is_step_shared(index)
+            and order.may_block_input(
+                [peer], [each for each in waiting if votes[each].last_withheld_step >= index]
+            )
+        }
+        return tuple(sorted(steps))
 
     def _refuse_steps(self, attempt: CoordinatorState) -> None:
         if self._recheck_votes(attempt):
