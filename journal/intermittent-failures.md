@@ -84,3 +84,36 @@ The first two pass with those delays.
 `test_restore_adds_no_row_to_a_detached_partition`, a strict xfail, passed if the peer's periodic check logged the `DETACH` before the
 write was decided. A delay of 1.6 s after each direct DDL statement showed that, and affected none of 35 other tests of restores and
 feeds. The test now holds a row lock that the check needs, and fails at its last assertion with and without the delay.
+
+## Delayed messages and paused processes
+
+Two of three runs of the gate at submission failed for one race each, after local runs had passed. To find more, a temporary patch delayed a node's
+incoming frames, its worker channels, the end of its log syncs and its start. A pytest plugin paused random nodes, database backends and the test process.
+A process had a budget of 0.4 s of delay per second, so a test with few messages had most of them delayed and a test with many still ended.
+
+| Commit | Tests | Delays | Pauses | Real races | Artifacts of the method | Unexplained |
+|---|---|---|---|---|---|---|
+| 53c514a0 | 2,976 with processes or threads | up to 200 ms | up to 300 ms | 1 | 0 | 1 |
+| 96082f65 | 2,977 of those | up to 400 ms, and more often | up to 300 ms, four times as often | 1 | 2 | 0 |
+| db8074d7 | 6,237: all but the protocol, proofs, rules, SQL and configuration | none | up to 800 ms | 0 | 1 | 0 |
+
+Four generators passed 27 seeds with delays. Delays found both races and pauses none, as stalls had found none before. A pause hits the one relevant process in
+a few percent of the runs, while delays reorder nearly every background message.
+
+| Failure | Cause | Change |
+|---|---|---|
+| A restarted member in maintenance reported `ready` for 80 ms (the gate) | It had logged its suspension without a sync, and an idle member never syncs. | The product syncs that record, and shows `suspended` only afterwards. |
+| `peer uninstall` found an undecided vote after a clean stop: 8 of 24 runs with delays | The record of an abort needs no sync, so the stop dropped it. One rejected write before the stop reproduces it every time. | The product syncs the log at the end of the drain: 0 of 24. |
+| `test_backup_is_replayed_after_each_copy_was_rebuilt`: 3 of 24 runs with delays | It expected a write in one segment. If a segment ends between the vote and the commit, two have it. | The test waits until no live segment has the write: 0 of 20. |
+| `address already in use` at a start (one local gate) | Inferred from the ports, not reproduced: the cursor had wrapped around to a cluster with some nodes down. | A port has an owner process, and each test module is one. |
+
+A member that was suspended while it was down still reports `ready` until the controller's next poll. Waiting for the controller would make each start
+depend on it, and the neighbors already refuse that member's writes.
+
+Holding a bound socket per port was not taken, because commands allocate ports too and then exit. One range per pytest worker would wrap sooner within a module.
+
+The artifacts were a console that must show no slow node, a worker whose delayed channel lets a handshake overtake a new certificate, and the cost recorder, which
+takes a paused process for an idle one. Once the pipe to a fork server was closed between two requests. The cause was not found, and it did not recur.
+`test_bookings_avoid_a_stopped_fleet`, another suspect, passed 48 of 48 runs with delays and pauses.
+
+Some tests must still observe a state within a fixed time: a `pg_sleep` of 0.9 s inside a commit, or a write that is `pending` after 300 to 1,500 ms. None failed in these runs.
