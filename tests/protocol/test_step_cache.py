@@ -128,15 +128,18 @@ def test_later_steps_are_reused_if_the_rejected_claim_had_the_vehicle_of_a_cance
     assert scenario.get_counter("reused_steps") >= 5
 
 
-def run_claims(engine, entries, predecessors=()):
-    """Return the first trial of a batch that books the rides which are the keys of `entries`."""
+def run_claims(engine, entries, predecessors=(), position=0, snapshot_position=0):
+    """Return the first trial of a batch that books the rides which are the keys of `entries`.
+
+    The batch starts at `position`, and the database runs its trials at `snapshot_position`.
+    """
     steps = [
         Step(incoming=[(APPS[ride % 3], [("entry", (ride,), None, (ride, 0, 0))])], records_locks=True)
         for ride in entries
     ]
     skipped_base = [operation for each in predecessors for operation in each.execution.operations]
     request = TrialRequest(steps, excluded_keys=set(), skipped_base=skipped_base)
-    cache = StepCache(engine, list(entries.values()), predecessors, 0)
+    cache = StepCache(engine, list(entries.values()), predecessors, 0, position)
 
     def run_all_steps():
         return (yield request)
@@ -146,6 +149,7 @@ def run_claims(engine, entries, predecessors=()):
             trial = None
             while True:
                 [trial] = engine.run_trials([evaluation.send(trial)])
+                trial.snapshot_position = snapshot_position
         if end.value.value:
             return end.value.value
 
@@ -167,6 +171,29 @@ def test_commit_within_the_snapshot_of_a_step_does_not_replace_a_removed_claim()
     retry = run_claims(engine, {3: entries[3], 1: entries[1]})
 
     assert list_claimed_vehicles(retry) == [0, 1]
+
+
+def test_reused_claim_is_validated_from_before_the_commit_of_the_predecessor_that_it_skipped():
+    """The commits 1 and 2 are that of ride 0 and its cancellation, so vehicle 0 is free again."""
+    engine, entry = create_scenario().nodes["d"].database.storage.adapter, StepCacheEntry()
+    [result] = run_claims(engine, {0: StepCacheEntry()}).steps
+    predecessor = Mock(phase=Phase.PREPARED, execution=Execution({0: result}, result.operations))
+    run_claims(engine, {1: entry}, [predecessor], snapshot_position=2)
+    predecessor.phase = Phase.APPLIED
+
+    retry = run_claims(engine, {1: entry}, position=2, snapshot_position=2)
+
+    assert (list_claimed_vehicles(retry), retry.snapshot_position) == ([1], 0)
+
+
+def test_substitute_is_validated_from_the_snapshot_of_the_reused_claim_that_it_skipped():
+    engine = create_scenario().nodes["d"].database.storage.adapter
+    entries = {ride: StepCacheEntry() for ride in range(2)}
+    run_claims(engine, {0: entries[0]}, position=1, snapshot_position=1)
+
+    assert list_claimed_vehicles(run_claims(engine, entries, position=2, snapshot_position=2)) == [0, 1]
+
+    assert entries[1].cached.trial.snapshot_position == 1
 
 
 @pytest.mark.parametrize(

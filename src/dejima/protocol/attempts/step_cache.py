@@ -10,7 +10,7 @@ from itertools import chain
 
 from msgspec import structs
 
-from dejima.engine.interface import Accepted, Operations, Step, StepResult, Trial, TrialRequest
+from dejima.engine.interface import Accepted, Operations, StepResult, Trial, TrialRequest
 from dejima.engine.jobs import LockEstimator
 from dejima.model.changes import READ, LockSet, merge_locks
 from dejima.model.spans import ComparedLocks, remove_nested_spans
@@ -37,8 +37,14 @@ class StepCache:
         entries: Sequence[StepCacheEntry],
         predecessors: Iterable[ParticipantState],
         peer_lock_count: int,
+        position: int,
     ) -> None:
-        """`entries` has one for each step. See `LockTable.peer_lock_count`."""
+        """`entries` has one for each step. See `LockTable.peer_lock_count`.
+
+        None of `predecessors` was applied at `position`.
+        """
+        self._skipped_position = position
+        """A commit after it may have changed a row that a trial skips."""
         self._estimator = estimator
         self._entries = entries
         self._peer_lock_count = peer_lock_count
@@ -73,10 +79,10 @@ class StepCache:
         try:
             trial = yield from evaluation
         except DiscardedTrialError as error:
-            self._store_trial(0, request.steps, error.trial, base)
+            self._store_trial(0, request, error.trial, base)
             raise
         if trial is not None:
-            self._store_trial(0, request.steps, trial, base)
+            self._store_trial(0, request, trial, base)
         return trial
 
     def combine_steps(self, request: TrialRequest) -> Evaluation[Trial | None]:
@@ -92,20 +98,22 @@ class StepCache:
                     result = structs.replace(result, operations=[])
                 _extend_trial(combined, [result], locks, cached.trial)
                 base.append(result.operations)
+                self._skipped_position = min(self._skipped_position, cached.trial.snapshot_position)
                 reused_count += 1
                 continue
             end = len(steps) if cached else self._find_cached_index(start)
             if end - start > _MAX_PARTIAL_FRACTION * len(steps):
                 return None
             skipped_base = list(chain.from_iterable(base[self._applied_step_count :]))
+            partial_request = structs.replace(request, steps=steps[start:end], skipped_base=skipped_base)
             try:
-                trial = yield structs.replace(request, steps=steps[start:end], skipped_base=skipped_base)
+                trial = yield partial_request
             except DiscardedTrialError as error:
-                self._store_trial(start, steps[start:end], error.trial, base)
+                self._store_trial(start, partial_request, error.trial, base)
                 raise
             if trial.needs_base:
                 return None
-            self._store_trial(start, steps[start:end], trial, base)
+            self._store_trial(start, partial_request, trial, base)
             _extend_trial(combined, trial.steps, trial.locks, trial)
         remove_nested_spans(combined.locks)
         self.reused_count = reused_count
@@ -138,9 +146,11 @@ class StepCache:
         self._estimator.add_intention_locks(locks := cached.result.locks.copy())
         return None if ComparedLocks(locks).has_conflict(self._differences[key]) else locks
 
-    def _store_trial(self, start: int, steps: Sequence[Step], trial: Trial, base: list[Operations]) -> None:
-        """Cache the results of `steps`, of which the first has the index `start`, and add them to `base`."""
-        for index, (step, result) in enumerate(zip(steps, trial.steps, strict=True), start):
+    def _store_trial(self, start: int, request: TrialRequest, trial: Trial, base: list[Operations]) -> None:
+        """Cache the results of `request`, whose first step has the index `start`, and add them to `base`."""
+        if request.skipped_base:
+            trial.snapshot_position = min(trial.snapshot_position, self._skipped_position)
+        for index, (step, result) in enumerate(zip(request.steps, trial.steps, strict=True), start):
             self._entries[index].cached = None
             if type(result) is Accepted:
                 if not (step.is_probe or trial.needs_base or result.locks is None):

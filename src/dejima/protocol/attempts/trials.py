@@ -97,7 +97,7 @@ class AttemptTrials:
         skipped_locks = [other.held_locks for other in predecessors] if ranked_range else []
         position = self._runner.get_position()
         while True:
-            cache = self._open_cache(participation, predecessors) if ranked_range else None
+            cache = self._open_cache(participation, predecessors, position) if ranked_range else None
             if cache and may_combine:
                 may_combine = False
                 combined = yield from cache.combine_steps(request)
@@ -153,13 +153,13 @@ class AttemptTrials:
         return TrialRun(trial, results, predecessors, is_stale, view_changes)
 
     def _open_cache(
-        self, participation: ParticipantState, predecessors: pipeline.Predecessors
+        self, participation: ParticipantState, predecessors: pipeline.Predecessors, position: int
     ) -> StepCache | None:
         """Return None unless the trial has only transferred writes, and no rule is about to change."""
         entries, is_tracked = participation.step_cache_entries, self._tracker and self._tracker.is_enabled
         if not entries or participation.held_locks or is_tracked or self._locks.has_exclusive_owner():
             return None
-        return StepCache(self._estimator, entries, predecessors, self._locks.peer_lock_count)
+        return StepCache(self._estimator, entries, predecessors, self._locks.peer_lock_count, position)
 
     def lock_run(self, participation: ParticipantState, run: TrialRun) -> Evaluation[Wait | None]:
         """Like `TrialRunner.lock_trial`."""
