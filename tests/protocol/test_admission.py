@@ -163,6 +163,40 @@ def test_lowest_limit_of_a_members_processes_holds_until_it_ends(scenario):
     assert write.status is Status.COMMITTED
 
 
+@pytest.mark.parametrize("interval_seconds", [0.0, 0.001], ids=["coalesced", "single"])
+def test_first_limit_refuses_the_newest_writes_beyond_it(interval_seconds):
+    scenario = create_rule_scenario(
+        a=(SCHEMA, SHARE, OTHER_SHARE), b=(SCHEMA, SHARE), c=(SCHEMA, OTHER_SHARE)
+    )
+    assert run_write(scenario, INSERT.format(100)).status is Status.COMMITTED
+    scenario.hold_messages(Vote, sender="b")
+    writes = []
+    for row_ids in ([1, 2], [3, 4], [5, -1, 6]):
+        for row_id in row_ids:
+            writes += submit_writes(scenario, [row_id])
+            scenario.run_for(interval_seconds)
+        scenario.run_for(0.005)
+
+    send_limit(scenario, 4)
+    scenario.run_for(0.001)
+    send_limit(scenario, 2)
+    scenario.heal_and_check()
+
+    errors = [write.replies[-1].outcome.error for write in writes]
+    assert [error and error.code for error in errors] == [None] * 4 + ["queue_full", None, "queue_full"]
+    assert scenario.select_rows("b", "SELECT id FROM entry ORDER BY id") == [(1,), (2,), (3,), (4,), (100,)]
+
+
+def test_overloaded_origin_runs_few_probes(scenario, trials):
+    scenario.nodes["a"].call_node(lambda node, now: node.handle_message("a", AdmissionLimit(0, LIMIT), now))
+
+    writes = submit_writes(scenario, range(200, 400))
+    scenario.run_for(0.005)
+
+    assert {write.status for write in writes} == {Status.OVERLOADED}
+    assert sum(len(owner.transactions) for owner in trials) == 1
+
+
 def test_limit_expires(scenario):
     scenario.run_for(LIMIT_LIFETIME_SECONDS)
     [write] = submit_writes(scenario, [50])

@@ -55,6 +55,7 @@ from dejima.protocol.transactions.reservations import Reservations
 from dejima.protocol.transactions.results import ResultLookup
 from dejima.protocol.transactions.retries import RetryTable
 from dejima.protocol.transactions.sessions import Sessions
+from dejima.protocol.transactions.shedding import BacklogShedder
 from dejima.protocol.transactions.table import TransactionTable
 from dejima.protocol.workers.requests import RequestServer
 from dejima.protocol.workers.routing import AttemptRouter
@@ -218,6 +219,7 @@ class PeerAssembly(AttemptHost):
         self._sessions = Sessions(
             membership_view, clock, outbox, jobs, history, locks, runner, order, clients, self._reservations
         )
+        self._shedder = BacklogShedder(membership_view, outbox, transactions.admission, coordinator)
         self._turns = TurnHost(membership_view, clock, outbox, detector, order)
 
         def create_queue(host: str) -> TurnQueue:
@@ -394,7 +396,7 @@ class PeerAssembly(AttemptHost):
             messages.Rejected: self._transactions.handle_rejected,
             messages.Query: self._coordinator.handle_query,
             messages.Stalled: self._resolver.handle_stalled,
-            messages.AdmissionLimit: self._transactions.admission.handle_limit,
+            messages.AdmissionLimit: self._shedder.handle_limit,
             messages.TurnRequest: self._turns.handle_request,
             messages.TurnEnd: self._turns.handle_end,
             messages.TurnGrant: self._router.handle_grant,

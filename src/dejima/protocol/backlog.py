@@ -49,6 +49,8 @@ _MIN_BUSY_TRIAL_COUNT = 4
 _DRAINING_FACTOR = 0.9
 _DRAINING_SECONDS = 1.0
 """The first limit is not lowered while the backlog shrinks by that factor within this time."""
+_SHEDDING_SECONDS = 0.5
+"""After the first limit, origins abort their excess attempts. Such ends say nothing about the capacity."""
 _MAX_ERROR_RATIO = 3.0
 """With this bound, the limit regulates about the median, so a stall counts no more than idle time."""
 _GAIN = 0.15
@@ -76,7 +78,7 @@ class _Rate:
     def __init__(self) -> None:
         self._mean = self._recent_mean = 0.0
 
-    def add_count(self, count: int, seconds: float) -> float:
+    def add_count(self, count: float, seconds: float) -> float:
         """Return the rate per second."""
         rate = count / seconds
         self._mean -= (rate - self._mean) * math.expm1(-seconds / _RATE_MEMORY_SECONDS)
@@ -150,6 +152,7 @@ class BacklogController:
         self._samples = [Sample(now, 0, 0, 0, 0)]
         """The last one of the previous window, and those of the current one."""
         self._draining_count = self._draining_end_time = 0.0
+        self._shedding_end_time = self._capacity_before_shedding = 0.0
 
     def add_sample(self, last: Sample) -> None:
         first = self._samples[0]
@@ -164,7 +167,10 @@ class BacklogController:
             del self._samples[1:]
             return
         samples, self._samples = self._samples, [last]
-        capacity = self._end_rate.add_count(last.ended_count - first.ended_count, seconds)
+        ended_count: float = last.ended_count - first.ended_count
+        if first.time < self._shedding_end_time:
+            ended_count = min(ended_count, max(self._capacity_before_shedding * seconds, finished_count))
+        capacity = self._end_rate.add_count(ended_count, seconds)
         trial_rate = self._trial_rate.add_count(finished_count, seconds)
         busy_count = max(trial_rate * _BUSY_SECONDS, _MIN_BUSY_TRIAL_COUNT)
         tick_seconds = min(later.time - earlier.time for earlier, later in pairwise(samples))
@@ -217,6 +223,11 @@ class BacklogController:
 
     def _begin_overload(self, sample: Sample, capacity: float) -> None:
         first_limit = 2 * capacity * self._target_seconds / math.sqrt(self._count_origins())
+        if self.limit == math.inf:
+            self._shedding_end_time, self._capacity_before_shedding = (
+                sample.time + _SHEDDING_SECONDS,
+                capacity,
+            )
         self.limit = max(min(self.limit, first_limit), MIN_LIMIT)
         self._overload_count = math.inf
         self._continue_draining(sample)

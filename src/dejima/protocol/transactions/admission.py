@@ -70,6 +70,14 @@ class Admission:
         self._received[sender, message.process_index] = message.limit, self._clock.now + lifetime_seconds
         self._update_limits()
 
+    def has_limit(self, member: str) -> bool:
+        return self._has_limits() and member in self._limits
+
+    def find_open_writes(self, member: str) -> set[Transaction]:
+        """Return the admitted writes that count for the limit of `member`."""
+        routes = {route for route in self._route_counts if self._has_member(route, member)}
+        return {transaction for transaction, route in self.routes.items() if route in routes}
+
     def list_routes(self, template: int) -> list[Route]:
         """Return the recent routes of `template`, or nothing unless its writes were all shared."""
         min_time = self._clock.now - _ROUTE_MEMORY_SECONDS
