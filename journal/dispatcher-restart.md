@@ -38,3 +38,16 @@ covers every function of the server, or equal shares are compiled once with that
 rule that no longer fits its schema.
 
 Since the shares of one shape have one lookup and one temporary view, the first commit comes 2.31, 2.63 and 2.30 s after the restart. Other changes landed between the two measurements.
+
+## Parsing less
+
+A sampled start on a busy machine took 3.6 s: 1.4 s for imports, 1.1 s for compiling, and 0.55 s between `ready` and the first commit.
+
+| Change | Exact effect | First commit in s, alternating |
+|---|---|---|
+| Column sources are traced from the compiled view. The first write used to parse and resolve all 81 views again. | 81 parses fewer at the first writes. `ready` to the first commit takes 0.1 s. | 3.57, 3.23, 3.21, 3.10, 2.91, 2.75 before; 3.05, 2.85, 3.10, 2.91, 2.57, 2.77 after. That machine had slower cores, and four other benchmarks. |
+| Of putback statements that differ only in integers, the start analyzes one, and the database checks all. Claims are always analyzed. | 146 parses instead of 218, and 4.3 million Python calls until `ready` instead of 4.8 | 1.70, 1.91, 1.84, 1.75 before; 1.68, 1.73, 1.83, 2.04 after: within the noise |
+
+In that second series, the code without both changes took 1.64, 1.70, 2.32 and 1.95 s. So the speed of the cores, which varies by half within minutes, matters more than either change.
+
+What remains is spread thinly: 0.45 s of imports, about 0.6 s of compiling, and 0.2 s in which a restarted peer only answers pings. caio's probe of io_uring sleeps for 60 ms, but holds the interpreter lock, so a thread cannot overlap it.

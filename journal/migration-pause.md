@@ -35,3 +35,6 @@ for 788 and 902 ms with a million, and for 1,009 ms with four million. Each larg
 Earlier runs with a million rows took 1,006 to 1,175 ms, so the aim of 1 s is not met reliably.
 The remaining large step is to check the script while writes continue, under locks of only the tables that it touches, which would leave about 0.45 s. It is not built:
 the check's own table locks would block applies, which end such a connection, and the upgrade to the peer lock can deadlock (framework-migrations.md).
+
+A later profile, with a pause of 909 ms on saturated cores, had the same shape. The check took 340 ms, of which 205 recorded the script and 90 opened five more connections. The apply took 140 ms, and
+each worker's new adapter 60 ms. Reusing one connection would save a tenth, and was not built. With a million rows on 4 slower cores, the p99 of the other writes was 1.15 to 1.39 s in five runs of six, and 1.96 s in one with stolen time.
