@@ -32,6 +32,8 @@ class Scanner:
             stdout=subprocess.PIPE,
             process_group=0,
         )
+        # Not in the child: its imports take half a second of CPU time.
+        os.setpriority(os.PRIO_PROCESS, self._process.pid, os.getpriority(os.PRIO_PROCESS, 0) + SCAN_NICENESS)
 
     async def connect_database(self, database_url: str) -> None:
         await self._call_child("connect_database", database_url)
@@ -102,7 +104,6 @@ class _Calls:
 
 
 def _serve_calls() -> None:
-    os.nice(SCAN_NICENESS)
     gc.set_threshold(*GC_THRESHOLDS)
     calls = _Calls()
     while True:
