@@ -12,8 +12,8 @@ To gate a feature on a level:
 """
 
 MIN_PROTOCOL_LEVEL = 3
-MAX_PROTOCOL_LEVEL = 3
-DEFAULT_PROTOCOL_LEVEL = 3
+MAX_PROTOCOL_LEVEL = 4
+DEFAULT_PROTOCOL_LEVEL = 4
 """Of an alliance.toml without the key. It must not follow `MAX_PROTOCOL_LEVEL` in later releases, because
 a node that joins such an alliance later needs the level with which the others began."""
 
