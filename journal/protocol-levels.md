@@ -40,15 +40,17 @@ runs after the fix, two with PostgreSQL members, had 10,400 to 11,800 committed 
 
 ## Pairs of commits
 
-Level 3 was never frozen, and its messages kept changing, so no pair of earlier commits shows the upgrade of today's code.
+The messages of level 3 kept changing until the redesigns had landed, so no earlier commit can run beside today's code. 9ada3f99 then lowered the two constants to 3, and 7e83f778
+raised them again and froze the encodings.
 
 | From | To | Result, one run each |
 |---|---|---|
 | 228326b0, the last with only level 3 | 7aac6c3a, the first with level 4 | All steps ran, with 7,640 committed writes. One interactive write was refused, by the fault above, which 48d894c6 fixed later. |
 | 228326b0 | 7ed2bd16, or 0af491d9 | No progress once the first peer is upgraded |
 | 0af491d9 with `MAX_PROTOCOL_LEVEL` and `DEFAULT_PROTOCOL_LEVEL` set to 3 | 0af491d9 | No violation in 8,706 committed writes on SQLite, and in 9,137 with `--database mixed` |
+| **9ada3f99** | 7e83f778 | No violation in 11,251 committed writes on SQLite, and in 12,120 with `--database mixed` |
 
-The last pair checks the procedure, the gating and the raise. It cannot show that two different builds agree, which is the job of the frozen encodings.
+Two commits that differ only in those constants check the procedure, the gating and the raise. They cannot show that two different builds agree, which is the job of the frozen encodings.
 
 ## Wrong guesses
 
