@@ -97,7 +97,7 @@ A process had a budget of 0.4 s of delay per second, so a test with few messages
 | 96082f65 | 2,977 of those | up to 400 ms, and more often | up to 300 ms, four times as often | 1 | 2 | 0 |
 | db8074d7 | 6,237: all but the protocol, proofs, rules, SQL and configuration | none | up to 800 ms | 0 | 1 | 0 |
 
-Four generators passed 27 seeds with delays. Delays found both races and pauses none, as stalls had found none before. A pause hits the one relevant process in
+Four generators passed 26 seeds with delays. Delays found both races and pauses none, as stalls had found none before. A pause hits the one relevant process in
 a few percent of the runs, while delays reorder nearly every background message.
 
 | Failure | Cause | Change |
