@@ -6,10 +6,12 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from urllib.parse import urlsplit
+from uuid import uuid4
 
 import pytest
 
 from dejima.backends.connect import select_system
+from dejima.backends.mysql.copies import copy_database
 from dejima.backends.mysql.database import PRIVILEGES
 from dejima.backends.mysql.installation import run_script
 from dejima.config.model import PeerConfig
@@ -99,6 +101,15 @@ def test_printed_script_and_documented_privileges_suffice(mysql_directory, mysql
     assert select_system(url).is_uninstalled(url)
     sql = f"SET foreign_key_checks = 0; {INCREMENT}; SELECT count(*) FROM log"
     assert mysql.run_sql(url, sql) == [(4,)]
+
+
+def test_binary_default_need_not_be_utf8(open_member, mysql_directory, mysql_url):
+    member = open_member(f"{SCHEMA} ALTER TABLE other ADD mask VARBINARY(2) DEFAULT x'ff5c'", SHARE)
+    insertion = "INSERT INTO other (id) VALUES (1)"
+    assert member.commit_statements(insertion).operations == [("other", None, (1, b"\xff\\"))]
+    copy_url = mysql.create_member_database(mysql_directory, uuid4().hex)
+    copy_database(mysql_url, copy_url, copies_rows=False)
+    assert mysql.run_sql(copy_url, f"{insertion}; SELECT mask FROM other") == [(b"\xff\\",)]
 
 
 def test_second_peer_is_refused(open_member):

@@ -2,7 +2,7 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -105,6 +105,18 @@ def read_triggers(connection: Connection) -> list[MemberTrigger]:
     return triggers
 
 
+def read_table_definitions(connection: Connection, tables: Mapping[str, StoredTable]) -> dict[str, bytes]:
+    """Return each CREATE TABLE by table name. MariaDB prints a binary default raw, so it may not be UTF-8."""
+    names = (table.declared_name.replace("`", "``") for table in tables.values())
+    queries = ["SET character_set_results = binary", *(f"SHOW CREATE TABLE `{name}`" for name in names)]
+    try:
+        results = connection.execute(";".join(queries))[1:]
+    finally:
+        if not connection.is_closed:
+            connection.execute("SET character_set_results = utf8mb4")
+    return {name: result.rows[0][1] for name, result in zip(tables, results, strict=True)}
+
+
 class MemberSchema:
     def __init__(self, connection: Connection, config: PeerConfig) -> None:
         """Raise `ConfigurationError` for an unknown table in `config`. See also `list_errors`."""
@@ -144,11 +156,9 @@ class MemberSchema:
         reasons = select_managed_tables(config, graph)
         self._unmanaged_tables = frozenset(names).difference(reasons)
         self.tables = {name: self._build_table(name) for name in sorted(reasons)}
+        definitions = read_table_definitions(connection, self.tables)
         self._tables_with_periods = {
-            name
-            for name, table in self.tables.items()
-            for _, sql in connection.fetch_rows(f"SHOW CREATE TABLE {quote_name(table.declared_name)}")
-            if " WITHOUT OVERLAPS)" in sql
+            name for name, sql in definitions.items() if b" WITHOUT OVERLAPS)" in sql
         }
         for table in self.tables.values():
             indexed_names = {name for index in table.definition.indexes for name in index.columns}

@@ -94,7 +94,7 @@ class _Driver(pymysql.Connection):
 
     _sock: Any
     _result: Any
-    _execute_command: Callable[[int, str], None]
+    _execute_command: Callable[[int, str | bytes], None]
     _read_query_result: Callable[..., int]
     _read_packet: Callable[..., Any]
     _next_seq_id: int
@@ -224,7 +224,7 @@ class Connection:
 
     def execute(
         self,
-        sql: str,
+        sql: str | bytes,
         timeout_seconds: float = math.inf,
         max_bytes: float = math.inf,
         native_index: int | None = None,
@@ -281,7 +281,7 @@ class Connection:
         except (pymysql.MySQLError, OSError):
             self.close()
 
-    def _send_request(self, sql: str, timeout_seconds: float) -> None:
+    def _send_request(self, sql: str | bytes, timeout_seconds: float) -> None:
         if self.is_closed:
             raise ConnectionResetError("the connection is closed")
         assert not self._is_busy, "two requests overlap on one connection"

@@ -6,7 +6,7 @@ from contextlib import closing, suppress
 
 from msgspec import msgpack
 
-from dejima.backends.mysql.catalog import ROUTINES_SQL, MemberSchema
+from dejima.backends.mysql.catalog import ROUTINES_SQL, MemberSchema, read_table_definitions
 from dejima.backends.mysql.connection import Connection
 from dejima.backends.mysql.errors import ServerError
 from dejima.backends.mysql.installation import list_table_names
@@ -25,8 +25,8 @@ def copy_database(source_url: str, target_url: str, *, copies_rows: bool) -> Non
         schema = MemberSchema(source, PeerConfig("", "peer.toml", (), None))
         source.execute("SET sql_mode = ''")
         target.execute("SET sql_mode = '', foreign_key_checks = 0")
-        for table in schema.tables.values():
-            target.execute(source.fetch_rows(f"SHOW CREATE TABLE {_quote_name(table.declared_name)}")[0][1])
+        for definition in read_table_definitions(source, schema.tables).values():
+            target.execute(definition)
         for name, body, _, kind in source.fetch_rows(ROUTINES_SQL):
             if body is not None:
                 [(_, sql_mode, sql, *_)] = source.fetch_rows(f"SHOW CREATE {kind} {_quote_name(name)}")

@@ -5,7 +5,13 @@ import zlib
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 
-from dejima.backends.mysql.catalog import KEY_ACTIONS_SQL, ROUTINES_SQL, TRIGGERS_SQL, MemberSchema
+from dejima.backends.mysql.catalog import (
+    KEY_ACTIONS_SQL,
+    ROUTINES_SQL,
+    TRIGGERS_SQL,
+    MemberSchema,
+    read_table_definitions,
+)
 from dejima.backends.mysql.connection import Connection
 from dejima.backends.mysql.errors import NO_SUCH_TABLE, ServerError
 from dejima.backends.mysql.stored_views import VIEWS_SQL
@@ -13,7 +19,7 @@ from dejima.errors import StorageError
 from dejima.sql.text import quote_name
 from dejima.sql.tokens import fold_name
 
-_IRRELEVANT_PATTERN = re.compile(r",?\n  (FULLTEXT |SPATIAL )?KEY .*?(?=,?\n)| AUTO_INCREMENT=\d+")
+_IRRELEVANT_PATTERN = re.compile(rb",?\n  (FULLTEXT |SPATIAL )?KEY .*?(?=,?\n)| AUTO_INCREMENT=\d+")
 """An index that is not unique changes no result."""
 _BEGIN_SNAPSHOT_SQL = "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY"
 
@@ -41,13 +47,11 @@ class SchemaMonitor:
     def _read_definitions(self, connection: Connection) -> dict[str, object]:
         """Return a value by the description of each object that the compiled rules depend on."""
         tables = self._schema.tables
-        queries = [f"SHOW CREATE TABLE {quote_name(table.declared_name)}" for table in tables.values()]
-        results = connection.execute(
-            ";".join([TRIGGERS_SQL, KEY_ACTIONS_SQL, VIEWS_SQL, ROUTINES_SQL, *queries])
-        )
-        triggers, keys, views, routines, *definitions = (result.rows for result in results)
+        results = connection.execute(";".join([TRIGGERS_SQL, KEY_ACTIONS_SQL, VIEWS_SQL, ROUTINES_SQL]))
+        triggers, keys, views, routines = (result.rows for result in results)
+        definitions = read_table_definitions(connection, tables)
         return {
-            **{f"table {name}": _IRRELEVANT_PATTERN.sub("", sql) for [(name, sql)] in definitions},
+            **{f"table {name}": _IRRELEVANT_PATTERN.sub(b"", sql) for name, sql in definitions.items()},
             **{f"trigger {row[1]}": row for row in triggers if fold_name(row[0]) in tables},
             **{f"foreign key {row[1]}": row for row in keys if fold_name(row[4]) in tables},
             **{f"view {row[0]}": row for row in views if fold_name(row[0]) in self._schema.views},
