@@ -41,7 +41,7 @@ SCRIPTS = {
         "SET sql_mode = 'NO_BACKSLASH_ESCAPES,ANSI_QUOTES,PIPES_AS_CONCAT'",
         r"""INSERT INTO "ride" (id, cab_id, note) VALUES (5, 1, 'a\' || 'b')""",
         "SET sql_mode = DEFAULT, NAMES latin1",
-        ADD_RIDE_SQL.encode() + b"(6, 1, '\xe9\x80', '\xe9\x80')",
+        ADD_RIDE_SQL.encode() + b"(6, 1, '%b', '\xe9\x80')" % bytes(range(128, 256)),
         "SELECT id, note, photo FROM ride ORDER BY id",
     ],
     "patterns": [
@@ -95,6 +95,10 @@ SCRIPTS = {
         *("START TRANSACTION READ ONLY", BOOK_SQL + "1", "SET TRANSACTION READ WRITE", "COMMIT"),
         *("SET TRANSACTION READ ONLY", "BEGIN", BOOK_SQL + "1", "COMMIT", BOOK_SQL + "2"),
         *("SET SESSION TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY", BOOK_SQL + "1"),
+    ],
+    "zero dates": [
+        *("INSERT INTO ride (id, cab_id, start_time) VALUES (1, 1, '0000-00-00')", "SELECT * FROM ride"),
+        *("SET sql_mode = 'TRADITIONAL'", "UPDATE ride SET start_time = '2030-00-01'"),
     ],
     "row limits": [
         *("SET sql_select_limit = 1", "SELECT id FROM cab ORDER BY id LIMIT 2"),
@@ -157,6 +161,17 @@ def test_insert_ids_belong_to_the_session(connect):
     ]
     fetch_rows(first, "UPDATE ride SET fare = LAST_INSERT_ID(77) WHERE id = -5")
     assert fetch_rows(first, "SELECT LAST_INSERT_ID()") == [(77,)]
+
+
+def test_argument_of_last_insert_id_is_the_insert_id(connect):
+    cursor = connect().cursor()
+    cursor.execute("INSERT INTO cab (plate) VALUES ('B') ON DUPLICATE KEY UPDATE id = LAST_INSERT_ID(id)")
+    assert cursor.lastrowid == 2
+    cursor.execute("INSERT INTO ride (id, cab_id, fare) VALUES (1, 1, 2)")
+    for expected_id in (1, 0):
+        cursor.execute("UPDATE ride SET fare = LAST_INSERT_ID(fare - 1)")
+        assert cursor.lastrowid == expected_id
+        assert fetch_rows(cursor.connection, "SELECT LAST_INSERT_ID()") == [(expected_id,)]
 
 
 def test_partner_rejects_the_commit(cluster, connect):
@@ -272,6 +287,18 @@ def test_script_stops_at_its_first_error(cluster, connect):
 def test_row_longer_than_a_packet_arrives_whole(connect):
     sql = "SELECT REPEAT('a', 9000000), REPEAT('b', 9000000) UNION ALL SELECT '', ''"
     assert fetch_rows(connect(), sql) == [("a" * 9_000_000, "b" * 9_000_000), ("", "")]
+
+
+def test_prepared_query_with_a_limit_may_repeat_a_column_name(connect):
+    connection = connect()
+    sql = "SELECT a.id, b.id FROM cab a JOIN cab b ON b.id = a.id + 1 ORDER BY a.id LIMIT 1"
+    connection._execute_command(COMMAND.COM_STMT_PREPARE, sql)
+    statement_id, column_count = struct.unpack_from("<xIH", connection._read_packet().get_all_data())
+    for _ in range(column_count and column_count + 1):
+        connection._read_packet()
+    connection._execute_command(COMMAND.COM_STMT_EXECUTE, struct.pack("<IBI", statement_id, 0, 1))
+    *_, row, _ = [connection._read_packet().get_all_data() for _ in range(6)]
+    assert struct.unpack("<xxii", row) == (1, 2)
 
 
 def test_prepared_parameters_stay_values(connect):

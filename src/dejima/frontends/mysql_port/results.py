@@ -1,9 +1,10 @@
 """Encodes result sets. Those of queries have the server's own column definitions and text."""
 
+import codecs
 import re
 import struct
 from collections.abc import Callable, Sequence
-from functools import lru_cache, partial
+from functools import cache, lru_cache, partial
 from typing import Any, NamedTuple
 
 from pymysql.constants import FIELD_TYPE, FLAG
@@ -98,7 +99,16 @@ def get_result_set(result: StatementResult) -> ResultSet:
 
 
 def _transcode_text(encoding: str, value: bytes) -> bytes:
-    return value if value.isascii() else value.decode(errors="replace").encode(encoding, "replace")
+    if value.isascii():
+        return value
+    return codecs.charmap_encode(value.decode(errors="replace"), "replace", _build_encoding_map(encoding))[0]
+
+
+@cache
+def _build_encoding_map(encoding: str) -> dict[int, int]:
+    """The server's latin1 maps the five bytes that cp1252 lacks to the code points of the same number."""
+    byte_values = range(128 if encoding == "ascii" else 256)
+    return {ord(bytes([byte]).decode(encoding, "ignore") or chr(byte)): byte for byte in byte_values}
 
 
 def _encode_binary_integer(byte_count: int, text: bytes) -> bytes:

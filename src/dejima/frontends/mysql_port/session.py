@@ -134,9 +134,14 @@ class Session:
         if translation.keyword != "select" or translation.words[:3] == _OUTCOME_PREFIX:
             return []
         sql = self._bind_values(translation, [0] * len(translation.parameter_indexes)).sql
-        return await self.transactions.call_reader(
-            lambda reader: cast(MysqlReader, reader).define_columns(sql)
-        )
+        try:
+            return await self.transactions.call_reader(
+                lambda reader: cast(MysqlReader, reader).define_columns(sql)
+            )
+        except SqlError as error:
+            if errors.convert_error(error).number != errors.DUPLICATE_COLUMN[0]:
+                raise
+            return []  # MariaDB describes a query with LIMIT as a derived table, which needs unique names.
 
     async def _dispatch_statement(
         self, translation: Translation, values: Sequence[Any]
@@ -203,14 +208,19 @@ class Session:
         if keyword == "select":
             return get_result_set(result)
         metadata = decode_metadata(result)
-        if metadata.generated_id:
+        # A `generated_id` of 0 is also the result of LAST_INSERT_ID(0), as when a counter is decremented.
+        if metadata.generated_id or (
+            keyword == "update" and result.row_count and _sets_insert_id(translation)
+        ):
             self._function_values["last_insert_id"] = metadata.generated_id
         if result.columns:
             return get_result_set(result)
         changed_count = result.row_count - metadata.unchanged_row_count
         message = b"Rows matched: %d  Changed: %d  Warnings: 0" % (result.row_count, changed_count)
         row_count = result.row_count if self.client.counts_found_rows else changed_count
-        return Completion(row_count, result.last_insert_rowid or 0, message * (keyword == "update"))
+        # After a trigger, the server does not report the argument of LAST_INSERT_ID() as the insert id.
+        insert_id = result.last_insert_rowid or metadata.generated_id
+        return Completion(row_count, insert_id, message * (keyword == "update"))
 
     async def _read_outside_transaction(self, statement: Statement) -> StatementResult:
         seconds = self.variables.statement_timeout_seconds or self.transactions.get_timeout_seconds()

@@ -20,6 +20,10 @@ _SUPPORTED_MODES = LEXICAL_MODES | {
     *("NO_ZERO_IN_DATE", "ONLY_FULL_GROUP_BY", "REAL_AS_FLOAT", "STRICT_ALL_TABLES", "STRICT_TRANS_TABLES"),
     "TRADITIONAL",
 }
+_COMBINED_MODES = {
+    "ANSI": ("ANSI_QUOTES", "PIPES_AS_CONCAT"),
+    "TRADITIONAL": ("NO_ZERO_DATE", "NO_ZERO_IN_DATE", "STRICT_ALL_TABLES", "STRICT_TRANS_TABLES"),
+}
 _BOOLEANS = {"0": 0, "off": 0, "false": 0, "1": 1, "on": 1, "true": 1}
 _SWITCHES = ("autocommit", "transaction_read_only")
 _TIMEOUTS = ("innodb_lock_wait_timeout", "max_execution_time", "max_statement_time", "wait_timeout")
@@ -153,9 +157,7 @@ class SessionVariables:
         if name == "sql_mode":
             modes = set(filter(None, text.upper().replace(" ", "").split(",")))
             if modes <= _SUPPORTED_MODES:
-                return ",".join(
-                    sorted(modes | ({"ANSI_QUOTES", "PIPES_AS_CONCAT"} if "ANSI" in modes else set()))
-                )
+                return ",".join(sorted(modes.union(*(_COMBINED_MODES.get(each, ()) for each in modes))))
         elif _INEFFECTIVE_PATTERN.fullmatch(name) and len(text) <= 1024:
             return value
         elif name != "time_zone" and (
