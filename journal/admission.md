@@ -81,10 +81,29 @@ A worker that gets further slots forgets its arrivals.
 
 Only one run of the former code was quiet. Two conditions were added after these runs: the slots, and that the arrivals are also twice the window's own throughput.
 
+## Shedding the onset's backlog
+
+The 0.2 to 0.3 s that a surge's detection takes admit 2 to 3 s of work at 10x. That work holds the SQL connections. In a trace at 3x, nearly all slow refusals and reads were
+on the SQL port, and arrived before that backlog had drained. One window cannot tell a surge from a single burst, which should commit.
+
+So at a member's first limit, `BacklogShedder` aborts the origin's newest attempts beyond it, unless that member has voted on them. It uses the abort of a client's timeout, and no new message.
+The member's controller ignores such ends for 0.5 s. Otherwise it would take them for capacity, and miss the surges of the next ten minutes. Its other processes still count them.
+In 500 simulated seeds that shed at every second tick, 26,000 shed writes caused no violation.
+
+`benchmarks.overload --cores 1 --scale 0.2 --no-retry --sustainable-rate 200 --duration 8` on 32 quiet cores, three alternating runs each. All verified. The dispatchers commit about 450/s, so the bursts are 1.3 and 4.4 times their capacity.
+
+| Offered/s | | Committed/s | p99 of refusals, ms | Of reads | Of commits |
+|---|---|---|---|---|---|
+| 2,000 | Before | 366, 318, 298 | 239, 607, 1,099 | 147, 436, 775 | 2,286, infinite, 4,073 |
+| | Shedding | 410, 368, 380 | 342, 210, 664 | 69, 30, 334 | 1,383, 1,052, 1,811 |
+| 600 | Before | 398, 458, 236 | 684, 201, 4,786 | 291, 10, 1,479 | 1,797, 877, infinite |
+| | Shedding | 212, 392, 392 | 5,060, 211, 146 | 570, 14, 24 | Infinite, 1,557, 2,855 |
+
+At 600/s, one run of each committed only half, and some writes timed out. That is the first overload of each cluster. I did not find its cause.
+
 ## What stands in the way
 
-- **The onset.** The 0.2 to 0.3 s that a surge's detection takes admit 2 to 3 s of work at 10x. That work holds the SQL connections. In a trace at 3x, nearly all slow refusals and reads were
-  on the SQL port, and arrived before that backlog had drained. One window cannot tell a surge from a single burst, which should commit. Aborting the newest attempts at the onset was not tried.
+- **The onset.** A shed write has waited for the detection, so its refusal takes 0.2 to 0.3 s. In each run, 350 to 700 of about 14,000 refusals were of that kind. Only a detection within 100 ms would meet the goal, and that would refuse single bursts too.
 - **Retries.** Clients repeat a refused write until its timeout, so the offered load stays above the capacity for 5 s after the burst. The p99 was normal after 5 and 7 s. Admitting first attempts before
   repetitions would spare new writes the refusals, but the repetitions would still keep the member busy, with attempts of 200 ms against a normal p99 of 45.
 - **The SQL port's refusals cost round trips.** A refused session has run `BEGIN` and a statement or two. A client with one pool for reads and writes then queues its reads behind those.

@@ -80,6 +80,28 @@ delayed the local writes of all members too. I suspect the shared disk. No run m
 
 PostgreSQL assigns workers when a query starts, so a second scan would stay on one core to its end. An idle member therefore runs its scans in turn.
 
+## The comparison beside a load
+
+`production` with 15 members and 8 million rides, at 300/s on 12 cores of a busy machine, of which `app_1` had 2. A group between an app and a dispatcher is then about as large as at full size, and a scan takes 0.5 to 10 s.
+A patched monitor compared without end, and a file switched it on and off. Each cell is one interval of 10 to 18 s, as the p50/p99 of standard writes in ms.
+
+| Scans | During | In the interval before |
+|---|---|---|
+| As released: 2 to 6 at once in the whole alliance | 45/203, 23/78, 14/46, 22/104, 14/83, 36/148, 40/162 | 20/49, 19/42, 14/29, 15/48, 16/45, 28/67, 16/38 |
+| Their backends at nice 10 | 26/94, 35/149 | 18/48, 25/65 |
+| Their backends under `SCHED_IDLE` | 29/125, 42/115, 24/74 | 15/44, 14/31, 17/67 |
+
+That is 1.6 to 4.3 times the p99, against a goal of 1.25. The writes of `app_1`, whose server is its own, were no slower than the others.
+
+- I suspected the barrier. In 127 holds, commits waited for a median of 1 ms until it was reached and 1 ms for the snapshot, and for at most 13 and 8 ms.
+- The scans read and wrote nothing on disk.
+- I then expected a lower priority to hide them, and it did not. In a load on saturated cores, every phase took about twice as long beside scans, even that of the witnesses. So I suspect that these virtual cores share physical ones. On separate machines, only the scanning members would be slower.
+- The first second of a comparison had the slowest writes, 240 to 360 ms. All peers then start their scanners, whose imports ran at the normal priority. They no longer do. That was not measured by itself.
+- A pause of nine times a scan's duration, for a member with 50 commits/s or more, would spread the work over the hour. With all cores shared, three alternating intervals of 25 to 40 s had p99s of 71, 32 and 131 ms without it, and 34, 51 and 149 with it.
+  Without any scan they were 26 ms at the start and 183 at the end, so the machine's noise decided. It was not kept: it would also delay the discovery of differing copies fivefold.
+
+What stands in the way is that a scan takes one core for seconds, at a member whose peak leaves it 1.5. It still needs a measurement on separate machines.
+
 ## What remains
 
 - A SQLite member still hashes each view in Python, on one core.
