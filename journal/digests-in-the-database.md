@@ -100,6 +100,8 @@ That is 1.6 to 4.3 times the p99, against a goal of 1.25. The writes of `app_1`,
 - A pause of nine times a scan's duration, for a member with 50 commits/s or more, would spread the work over the hour. With all cores shared, three alternating intervals of 25 to 40 s had p99s of 71, 32 and 131 ms without it, and 34, 51 and 149 with it.
   Without any scan they were 26 ms at the start and 183 at the end, so the machine's noise decided. It was not kept: it would also delay the discovery of differing copies fivefold.
 
+`benchmarks.background_comparison --scale 0.05 --rate 200`, with the unpatched monitor on saturated cores, gave 189 ms before and 358 during, in one verified run.
+
 What stands in the way is that a scan takes one core for seconds, at a member whose peak leaves it 1.5. It still needs a measurement on separate machines.
 
 ## What remains

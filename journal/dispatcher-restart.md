@@ -50,4 +50,6 @@ A sampled start on a busy machine took 3.6 s: 1.4 s for imports, 1.1 s for compi
 
 In that second series, the code without both changes took 1.64, 1.70, 2.32 and 1.95 s. So the speed of the cores, which varies by half within minutes, matters more than either change.
 
+With both, the benchmark itself gave 1.48, 2.34 and 1.54 s on 8 cores. With standbys, the p99 of the other writes was 0.5 to 0.9 times that before the loss, and 1.0 to 1.75 times in five runs on the slower cores. Each p99 rests on three writes.
+
 What remains is spread thinly: 0.45 s of imports, about 0.6 s of compiling, and 0.2 s in which a restarted peer only answers pings. caio's probe of io_uring sleeps for 60 ms, but holds the interpreter lock, so a thread cannot overlap it.

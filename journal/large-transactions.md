@@ -212,6 +212,6 @@ Each ordinary step pays for one encoding of its operations.
 ## The floor of a small write's wait on SQLite
 
 `dejima bench maintenance bulk-update` changes an indexed column of 300,000 rows. SQLite alone, without a peer, took 0.64 s for that statement and 0.89 s to apply the rows one by one, on a busy machine. A page cache of 200 MB in place of 2 MB
-made that 0.47 and 0.74 s. On the same machine, with four peers at work, the origin's statement took 2.6 s and an apply 3.1 to 3.4 s. Of the apply, 1.8 s were inside `executemany`, 0.4 s unpacked the operations, and 0.2 s wrote the feed.
+made that 0.47 and 0.74 s. On the same machine, with four peers at work, the origin's statement took 2.6 s and an apply 3.1 to 3.4 s. Of the apply, 1.8 s were inside `executemany`, 0.4 s unpacked the operations, and 0.2 s wrote the feed. On 8 cores of its own, the p99 of the small writes was 2.2 s.
 
 So the goal of 1 s is about SQLite's own time, for which its only writer is occupied. No tuning of the peer reaches it. The apply would have to be divided into several database transactions, and direct readers would then see a part of a commit.

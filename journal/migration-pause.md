@@ -37,4 +37,4 @@ The remaining large step is to check the script while writes continue, under loc
 the check's own table locks would block applies, which end such a connection, and the upgrade to the peer lock can deadlock (framework-migrations.md).
 
 A later profile, with a pause of 909 ms on saturated cores, had the same shape. The check took 340 ms, of which 205 recorded the script and 90 opened five more connections. The apply took 140 ms, and
-each worker's new adapter 60 ms. Reusing one connection would save a tenth, and was not built. With a million rows on 4 slower cores, the p99 of the other writes was 1.15 to 1.39 s in five runs of six, and 1.96 s in one with stolen time.
+each worker's new adapter 60 ms. Reusing one connection would save a tenth, and was not built. With a million rows on 4 slower cores, the p99 of the other writes was 1.15 to 1.39 s in five runs of six, and 1.96 s in one with stolen time. On 8 cores of its own, the pause was 535 ms.
