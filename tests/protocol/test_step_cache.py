@@ -62,6 +62,7 @@ def test_later_steps_run_again_if_the_substitute_takes_another_row(worker_count)
     scenario.heal_and_check()
     assert get_assignments(scenario).get(8) in (9, 10)
     assert list(get_assignments(scenario)) == [*range(12), 13]
+    assert sorted(get_assignments(scenario).values()) == [*range(8), *range(9, 14)]
 
 
 @with_and_without_workers

@@ -17,7 +17,7 @@ FIND_SLEEP = "SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND datn
 def test_write_outwaits_a_slow_statement_on_its_row(cluster, connect):
     with ThreadPoolExecutor() as pool:
         first = pool.submit(lambda: get_result(connect(), SLOW_WRITE) == [("",)])
-        wait_until(lambda: cluster.query_database("a", FIND_SLEEP) or first.done())
+        wait_until(lambda: cluster.query_database("a", FIND_SLEEP) or (first.done() and first.result()))
         cluster.commit_transaction("a", UPSERT)
     assert cluster.query_rows("a", "SELECT worker FROM job") == [(1 + first.result(),)]
 
