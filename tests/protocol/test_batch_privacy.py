@@ -32,8 +32,11 @@ RECEIPTS = f"{VIEW} ride WHERE NOT EXISTS (SELECT 1 FROM hidden WHERE hidden.id 
 SECRET, REJECTED_RIDE, VISIBLE_RIDE = 777, 50, 60
 
 
-def create_scenario(receipt_groups, book_sql=BOOK, filter_peer="d", **settings):
-    """`filter_peer` has the view of the receipts. Another one than d gets the rides from d."""
+def create_scenario(receipt_groups, book_sql=BOOK, filter_peer="d", has_second_filter=False, **settings):
+    """`filter_peer` has the view of the receipts. Another one than d gets the rides from d.
+
+    With `has_second_filter`, so does i, which shares its receipts with y.
+    """
     rule, flag_group = RejectRule(f"new.id = {REJECTED_RIDE}", "refused"), f"{filter_peer}i"
     shares = {
         "a": [Share("ad", "ride", f"{VIEW} ride"), Share("ai", "hidden", f"{VIEW} hidden")],
@@ -48,6 +51,10 @@ def create_scenario(receipt_groups, book_sql=BOOK, filter_peer="d", **settings):
     for group in receipt_groups:
         shares[filter_peer].append(Share(group, "receipt", RECEIPTS, "reject", "reject", "reject"))
         shares[group.replace(filter_peer, "")].append(Share(group, "receipt", f"{VIEW} receipt"))
+    if has_second_filter:
+        shares["d"].append(rides := Share("di", "ride", f"{VIEW} ride"))
+        shares["i"] += [rides, Share("iy", "receipt", RECEIPTS, "reject", "reject", "reject")]
+        shares["y"] = [Share("iy", "receipt", f"{VIEW} receipt")]
     groups = {
         name: Group(tuple(name), {share.table: TABLE for share in shares[name[0]] if share.group == name})
         for name in sorted({share.group for each in shares.values() for share in each})
@@ -151,4 +158,17 @@ def test_refusal_of_a_probe_releases_none_of_its_rows():
     assert scenario.wait_for_status(rejected_booking) is Status.REJECTED
     assert set(map(scenario.wait_for_status, bookings)) == {Status.COMMITTED}
     assert any(delta.header.batch and delta.header.batch.probes for delta in scenario.list_messages(Delta))
+    assert list_leaked_rows(scenario) == []
+
+
+def test_refusal_by_a_member_that_withholds_an_earlier_step_releases_no_row():
+    """Member i votes that it waits, because it has no flag for the first rides."""
+    scenario = create_scenario(["fx"], filter_peer="f", has_second_filter=True, coalescing=False)
+    assert scenario.wait_for_status(book_ride(scenario, 0)) is Status.COMMITTED
+    scenario.wait_until_idle()
+    bookings = [book_ride(scenario, ride_id, is_hidden=False) for ride_id in (1, 2, 3)]
+    bookings.append(book_ride(scenario, REJECTED_RIDE))
+
+    assert list(map(scenario.wait_for_status, bookings)) == [Status.COMMITTED] * 3 + [Status.REJECTED]
+    assert any(vote.refusals for vote in scenario.list_messages(Vote, sender="i", vote_type=VoteType.WAITING))
     assert list_leaked_rows(scenario) == []

@@ -481,7 +481,7 @@ class Coordinator:
             if attempt.votes[peer].vote_type is VoteType.WAITING
         ):
             return  # A `Proceed` is unanswered.
-        if unsettled_steps := attempt.list_unsettled_steps() or self._list_unsettled_probes(attempt):
+        if unsettled_steps := attempt.list_unsettled_steps() or self._list_blocking_steps(attempt):
             return self.abort_attempt(attempt, StepsUnsettled(unsettled_steps))
         if self._withhold_after_refusal(attempt):
             return
@@ -507,18 +507,22 @@ class Coordinator:
         else:
             self._refuse_steps(attempt)
 
-    def _list_unsettled_probes(self, attempt: CoordinatorState) -> tuple[int, ...]:
-        """Return the refused probes whose changes could have hidden what a waiting peer withholds."""
+    def _list_blocking_steps(self, attempt: CoordinatorState) -> tuple[int, ...]:
+        """Return the refused steps of a batch whose changes could have hidden what a waiting peer withholds.
+
+        They caused no `VoteType.NO`: each is a probe, or its refusing peer withholds an earlier step.
+        """
         header, votes = attempt.participation.header, attempt.votes
-        if header.batch is None or not header.batch.probes:
+        if (batch := header.batch) is None:
             return ()
         order = ReleaseOrder(self._membership_view.alliance, header, votes)
         waiting = [peer for peer, kind in attempt.non_yes_votes.items() if kind is VoteType.WAITING]
         steps = {
             index
             for peer, vote in votes.items()
-            for index in header.batch.probes.intersection(vote.refusals or ())
-            if attempt.participation.cascade.is_step_shared(index)
+            for index, refusal in (vote.refusals or {}).items()
+            if (index in batch.probes or (peer in waiting and refusal.code != AMENDMENT_PENDING))
+            and attempt.participation.cascade.is_step_shared(index)
             and order.may_block_input(
                 [peer], [each for each in waiting if votes[each].last_withheld_step >= index]
             )
