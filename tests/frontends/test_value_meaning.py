@@ -217,7 +217,9 @@ def test_arithmetic_on_date_text_is_refused(connection, condition, parameters):
 
 @pytest.mark.parametrize("url", ["a"], indirect=True)
 def test_arithmetic_on_numeric_timestamps_is_accepted(connection):
-    connection.execute("INSERT INTO entry (id, local_at, created_at) VALUES (1, 1000, '1970-01-01 00:01:00')")
+    connection.execute(
+        "INSERT INTO entry (id, local_at, created_at) VALUES (1, 1000, '1970-01-01T00:01:00+00:00')"
+    )
     with connection.transaction():
         connection.execute("UPDATE entry SET local_at = local_at + %s WHERE local_at - 1 = 999", [60])
     assert select_ids(connection, "local_at - unixepoch(created_at) = 1000") == [1]
