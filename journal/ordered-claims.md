@@ -34,7 +34,7 @@ The protocol applies this to the holders that conflict with the trial, and to th
 Claims that share a server transaction see each other's writes, so those of one zone take one round trip together.
 
 Rows are skipped by stored key and not by lock key. On SQLite a lock key folds the case, and would skip `A1` together with `a1`.
-The first version skipped by key alone. A row that had moved ahead since its last claim was then skipped without being assumed, so the filter also compares the order's column.
+The first version skipped by key alone. A row that had moved ahead since its last claim was then skipped without being assumed, so the filter also compared the order's column, [until that was no longer needed](range-stalls.md#why-the-key-suffices).
 
 ## Result
 

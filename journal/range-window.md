@@ -57,7 +57,7 @@ The counters of that load and of one with 300/s show only 96 refused batches of 
 - In overload, the longer queue kept the apps' SQL connections. Hundreds of requests then got `pool_timeout`, against at most 125 before.
 - Larger batches skip more rows: about 90 per claim instead of 57. But the trials on the saturated cores took 2.3 to 3.4 ms per step, against 3.0, so they do not confirm it.
 
-The early abort and the gathered cancellations were never timed with real members at 32 steps and the former queue limit. That is the next experiment.
+The early abort and the gathered cancellations were never timed with real members at 32 steps and the former queue limit. [The next attempt](range-stalls.md) began with a trace.
 
 ## Wrong guesses
 
