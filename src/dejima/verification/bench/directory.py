@@ -7,6 +7,7 @@ from typing import Any
 import tomli_w
 
 from dejima.config.document import load_document
+from dejima.config.peer import MANAGED_MYSQL
 from dejima.tools.ports import LOOPBACK, allocate_ports
 from dejima.verification.bench.mysql_sql import convert_schema, convert_statement
 from dejima.verification.bench.parameters import DatabaseKind, SettingValues
@@ -88,6 +89,13 @@ class AllianceBuilder:
             "groups": self.groups,
         }
         (directory / "alliance.toml").write_text(tomli_w.dumps(alliance))
+
+
+def is_mysql_member(directory: Path, peer: str) -> bool:
+    """Read the peer.toml of `peer`, because cluster.json has its `database_url` only on its own host."""
+    document = load_document(directory / "peers" / peer / "peer.toml")
+    database: str = document.get_value("database", str, "")
+    return database.startswith(MANAGED_MYSQL)
 
 
 def add_mirror_processes(directory: Path) -> None:

@@ -16,7 +16,6 @@ from pathlib import Path
 
 import uvloop
 
-from dejima.config.mysql_url import MYSQL_PREFIX
 from dejima.tools.manifest import PeerEntry, read_manifest
 from dejima.verification.bench.auditing import ReadSampler, record_feeds
 from dejima.verification.bench.benchmarks import (
@@ -26,6 +25,7 @@ from dejima.verification.bench.benchmarks import (
     list_member_statements,
 )
 from dejima.verification.bench.connections import ConnectionPool
+from dejima.verification.bench.directory import is_mysql_member
 from dejima.verification.bench.generator import LoadGenerator, record_shard
 from dejima.verification.bench.history import format_clock_name, get_samples_path
 from dejima.verification.bench.parameters import BenchmarkError, Load, read_parameters, validate_load
@@ -163,9 +163,7 @@ async def _run_shard(
             name: resources.enter_context(closing(_create_endpoint(name, peer, tls_context)))
             for name, peer in manifest.peers.items()
         }
-        mysql_origins = {
-            name for name, peer in manifest.peers.items() if peer.database_url.startswith(MYSQL_PREFIX)
-        }
+        mysql_origins = {name for name in workload.origins if is_mysql_member(directory, name)}
         session_pools, statements = {}, list_member_statements(parameters)
         peak_rate = load.rate * (max(load.burst.factor, 1) if load.burst else 1)
         interactive_rates = estimate_interactive_rates(

@@ -3,15 +3,16 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, TypeVar
 
 from dejima.client import Client
-from dejima.config.mysql_url import MYSQL_PREFIX
 from dejima.model.transactions import Status
 from dejima.protocol.interface import PeerStatus
 from dejima.tools.manifest import read_manifest
 from dejima.tools.status import fetch_statuses, get_cluster_endpoints
+from dejima.verification.bench.directory import is_mysql_member
 from dejima.verification.bench.history import Sample
 from dejima.verification.bench.mysql_sql import convert_statement
 from dejima.verification.bench.workload import LatencyClass
@@ -30,12 +31,13 @@ class ClusterReader:
 
     def __init__(self, directory: Path) -> None:
         self._manifest = read_manifest(directory)
+        self._is_mysql_member = cache(partial(is_mysql_member, directory))
 
     def read_rows(self, peer: str, query: str, min_id: int = 0) -> Rows:
         """Return the rows of `query` from `min_id` on. Its first column must be a key named `id`."""
         entry, authority_file = self._manifest.peers[peer], self._manifest.authority_file
         sql = f"SELECT * FROM ({query}) AS source WHERE id >= :min_id ORDER BY id LIMIT {PAGE_ROW_COUNT}"
-        if entry.database_url.startswith(MYSQL_PREFIX):
+        if self._is_mysql_member(peer):
             sql = convert_statement(sql)
         rows: Rows = {}
         with Client(
