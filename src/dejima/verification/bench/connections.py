@@ -24,11 +24,19 @@ Exchange = tuple[bytes, Callable[[bytes], None]]
 """An encoded request, and the callback for its response body."""
 
 
+def enable_keepalive(transport: asyncio.BaseTransport) -> None:
+    """Without it, a client waits forever for the reply of a host that lost power."""
+    tcp_socket = transport.get_extra_info("socket")
+    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
+
+
 class ConnectionPool:
     """Sends each request to one peer until it is answered, so requests must be idempotent.
 
     A request is sent again only after its connection failed. After a client-side timeout, the first copy
-    could still execute behind a refused second copy. TCP keepalive detects a host that lost power.
+    could still execute behind a refused second copy.
     """
 
     def __init__(self, url: str, token: str, tls_context: ssl.SSLContext | None) -> None:
@@ -127,10 +135,7 @@ class _Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
-        tcp_socket = transport.get_extra_info("socket")
-        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_SECONDS)
+        enable_keepalive(transport)
 
     def connection_lost(self, error: Exception | None) -> None:
         self._pool.remove_connection(self)

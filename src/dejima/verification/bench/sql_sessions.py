@@ -14,7 +14,11 @@ import asyncpg
 
 from dejima.model.transactions import Status
 from dejima.verification.bench import unmanaged_notes
-from dejima.verification.bench.connections import CONNECT_TIMEOUT_SECONDS, RECONNECT_DELAY_SECONDS
+from dejima.verification.bench.connections import (
+    CONNECT_TIMEOUT_SECONDS,
+    RECONNECT_DELAY_SECONDS,
+    enable_keepalive,
+)
 from dejima.verification.bench.responses import ErrorBody, Response, Result
 from dejima.verification.bench.workload import LatencyClass, Operation
 
@@ -123,9 +127,11 @@ class SessionPool:
             connection.terminate()
 
     async def _open_connection(self) -> asyncpg.Connection:
-        return await asyncpg.connect(
+        connection = await asyncpg.connect(
             self._url, ssl=self._tls_context or False, timeout=CONNECT_TIMEOUT_SECONDS
         )
+        enable_keepalive(connection._transport)  # asyncpg has no option for it.
+        return connection
 
     @asynccontextmanager
     async def _acquire_connection(self) -> AsyncIterator[asyncpg.Connection]:
