@@ -5,6 +5,7 @@ from pathlib import Path
 
 from dejima.backends.connect import get_sqlite_path
 from dejima.config.launch import PeerLaunch
+from dejima.storage.files import replace_file, sync_path
 
 
 class StopStamp:
@@ -29,14 +30,19 @@ class StopStamp:
         self.verified_version = outside_version
         if self._outlasts_crash:
             self.write_stamp()
-        else:
-            self._path.unlink(missing_ok=True)
+        elif self._path.exists():
+            self._path.unlink()
+            sync_path(self._path.parent)
 
     def write_stamp(self) -> None:
-        """A SQLite database must be closed first."""
+        """A SQLite database must be closed first. A stamp that a power loss tore would count as a change."""
         if self.verified_version:
             with suppress(OSError):
-                self._path.write_text(self._describe_files() or self.verified_version.split()[0])
+                stamp = self._describe_files() or self.verified_version.split()[0]
+                if not self._path.exists() or self._path.read_text() != stamp:
+                    temporary_file = self._path.with_suffix(".tmp")
+                    temporary_file.write_text(stamp)
+                    replace_file(temporary_file, self._path)
 
     def _describe_files(self) -> str:
         paths = [Path(f"{self._database_path}{suffix}") for suffix in ("", "-wal") if self._database_path]
