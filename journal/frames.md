@@ -82,7 +82,7 @@ The threshold of 10,000 counts allocations minus deallocations. `CommitHistory` 
 | 10,000 and 10 | 29 | 5 | 21 ms | 0.34 s |
 | **1,000 and 2** | 0 | 0 | 2.9 ms | 0.81 s |
 
-That costs 0.03 ms per write, and `dejima bench large --rows 200000` is no slower. Frequent collections promote more live objects, and a promoted cycle stays until a full collection.
+Those cores were too noisy to show an effect on the p99 of the writes. The change costs 0.03 ms per write, and `dejima bench large --rows 200000` is no slower. Frequent collections promote more live objects, and a promoted cycle stays until a full collection.
 So the cycle between a relayed `Transaction` and its locks, some 30 objects, is broken at its end. A SQLite session still leaves about 340 in cycles. A full collection therefore
 follows 300 of the middle generation, about every 220 s at a busy peer. In 200 s on overloaded cores, it took 28 to 48 ms there, and the longest of 3,700 young ones took 14 ms.
 
