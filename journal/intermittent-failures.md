@@ -110,6 +110,8 @@ a few percent of the runs, while delays reorder nearly every background message.
 A member that was suspended while it was down still reports `ready` until the controller's next poll. Waiting for the controller would make each start
 depend on it, and the neighbors already refuse that member's writes.
 
+The cursor and the owners are in a file in `TMPDIR`, so runs with different values can still collide. That happened once, to a generator, and may also explain the first collision. All checks of the gate have one value.
+
 Holding a bound socket per port was not taken, because commands allocate ports too and then exit. One range per pytest worker would wrap sooner within a module.
 
 The artifacts were a console that must show no slow node, a worker whose delayed channel lets a handshake overtake a new certificate, and the cost recorder, which
