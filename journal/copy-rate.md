@@ -40,7 +40,7 @@ another had one of its keys, and gained nothing that a busy machine could show: 
 
 A trial that ran beside another is not believed if it is refused, since the other may have its parent row. It runs again alone, and the overlapping ends. So it does if the other chunk has changed one of its keys.
 
-400,000 rows beside 200 updates/s, with all peers and their server on 8 reserved cores. Old and new alternated, and every completed run verified. Other work loaded the machine during the first two pairs.
+400,000 rows beside 200 updates/s, with all peers and their server on 8 dedicated cores. Old and new alternated, and every completed run verified. Other work loaded the machine during the first two pairs.
 
 | Rows/s | One trial | Two trials |
 |---|---|---|

@@ -26,7 +26,7 @@ The test also forbids import cycles, including those through functions and annot
 
 ## What is shared
 
-The review expected 800 lines less. The source grew by about 1,700 instead: the interfaces and their documentation are new,
+The estimate was 800 lines less. The source grew by about 1,700 instead: the interfaces and their documentation are new,
 and each one-line branch became a declaration and two implementations. There was also far less duplication than the equal file names suggest:
 
 | Part | Finding |

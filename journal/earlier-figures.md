@@ -240,6 +240,19 @@ member nor read a tariff that is being changed. The goal is a p50 within 1.25x, 
 | A dispatcher pauses for 30 s | 068f4cf | 3% of the writes that avoid it fail | 92, infinite. The goal of 1.5x is missed. |
 | The primary of a dispatcher with two standbys pauses (not verified) | 068f4cf | No write fails. The slowest takes 2.6 s with its retries. | 164, 133 |
 
+## What the fixes of b4dd146 cost
+
+They replaced several shortcuts with checks. These are the medians of three alternating runs of 12 s on one machine of 32 cores,
+with `dejima bench gimlet --scale 0.01 --rides-per-vehicle 20 --duration 12 --warmup 4`, for writes outside the hot rows:
+
+| Profile | Shared writes/s | p50 and p99 at 683fc72 | p50 and p99 at 9171a9e |
+|---|---|---|---|
+| `minimal` | 2,000 | 24 ms, 48 ms | 24 ms, 43 ms |
+| `production` | 500 | 24 ms, 46 ms | 31 ms, 80 ms |
+
+In such runs of 3154161, `python -m benchmarks.sql_port pgbench --seconds 2` fell from 26,500 to 23,400 transactions per second for
+`select-only`, and from 587 to 527 for `tpcb-like`.
+
 ## History checks
 
 The history checker found no violation in these runs of the whole `gimlet` alliance:
@@ -286,10 +299,10 @@ refused, and no other member's local write. The load generator opened 16 connect
 
 | Fault | Commit | Other standard writes | Other hot writes | p50 of the member's own writes |
 |---|---|---|---|---|
-| A fleet's round trip +50 ms | c1fca10 | 63/117, 61/111 | 107/159, 102/158 | 321 |
-| +200 ms | c1fca10 | 60/115, 60/107 | 101/154, 102/149 | 949 |
-| +500 ms (missed) | c1fca10 | 57/99, 64/178 | 97/139, 108/230 | 2,323; 9% refused |
-| An app's round trip +200 ms | c1fca10 | 59/100, 70/139 | All need the app | 988 |
+| A fleet's round trip +50 ms | Not kept | 63/117, 61/111 | 107/159, 102/158 | 321 |
+| +200 ms | Not kept | 60/115, 60/107 | 101/154, 102/149 | 949 |
+| +500 ms (missed) | Not kept | 57/99, 64/178 | 97/139, 108/230 | 2,323; 9% refused |
+| An app's round trip +200 ms | Not kept | 59/100, 70/139 | All need the app | 988 |
 | 3% packet loss at the fleet | 7290e29 | 57/117, 56/107 | 106/164, 101/163 | |
 | Its disk does 25 operations/s | 7290e29 | 56/104, 58/109 | 100/150, 105/160 | |
 | A 100 ms trigger | 7290e29 | 56/112, 61/121 | 105/173, 108/178 | |

@@ -37,8 +37,8 @@ One run per cell, with 2,000 or 8,000 vehicles. The machines' speed drifted, so 
 | 44c3046 without `Contended` and escalation, with one exclusive key per zone | | 907/s commit | |
 | 44c3046 with `SKIP LOCKED` at all dispatchers | | | Standard 117/769; 68% of hot writes refused |
 | 405bed2 | 71/199 | 104/3,112 | 859/s commit |
-| 64451aa, which gives ordered claims turns per dispatcher | 72/178 | 103/1,503 | 1,111/s commit |
-| 37164aa, alternating with 64451aa | 71/155 | 93/547 | |
+| A prototype that gives ordered claims turns per dispatcher | 72/178 | 103/1,503 | 1,111/s commit |
+| 37164aa, alternating with that prototype | 71/155 | 93/547 | |
 
 At c0394ec, one contended zone put an app's bookings for all dispatchers into one queue. Without that, only the busiest zone of the busiest
 ordered dispatcher falls behind. Its bookings then occupy the apps' SQL connections, and other work waits for those.

@@ -56,7 +56,7 @@ its putback and visited all views. Two shares have the same *shape* if they diff
 | One column copy per statement, and one visit of the views per table | The first write through each of 250 shares | 0.51 s | 0.11 s |
 | One compiled lookup per shape, with the changes of the first row | Opening a dispatcher of `production` with 85 shares | 1.0 s | 0.65 s |
 
-A hub with 1,000 groups then paused for 0.41, 0.52 and 0.41 s on 8 reserved cores, one with 400 for 0.34 s and one with 12 for 0.25 s. What remains is a dozen passes over all shares, of 10 to 40 ms each.
+A hub with 1,000 groups then paused for 0.41, 0.52 and 0.41 s on 8 dedicated cores, one with 400 for 0.34 s and one with 12 for 0.25 s. What remains is a dozen passes over all shares, of 10 to 40 ms each.
 
 A first version deferred the views of small members too, and forgot that a rule may read one when it is checked.
 

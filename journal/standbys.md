@@ -52,8 +52,28 @@ Three faults of liveness, which the model does not check:
 | A returning standby got one frame per round trip, for 8 s | Frames go in batches, for 0.3 s. |
 | Other members took the backlog for overload, and four pauses caused 646 refusals | For 3 s after a failover, a peer applies no queue timeout and does not shrink its admission limit. |
 
-[The manual](../docs/standbys.md#measurements) has the figures. The first kills, the pauses and the latency runs used 6999754, before the
-last change above. The rest used 200906a with that change. During the second kills and the destroyed machines, the standard p50 was
+### Measurements on 32 machines
+
+The full-size `minimal` alliance ran on 32 machines, 5 ms apart, under `dejima bench load --rate 3000 --audit`. Four members had two
+standbys each, and failed 4 to 5 s apart. Each figure is one trial: the milliseconds until another member's write that needs the peer committed.
+
+| The primary's failure | Dispatcher | Airport | App | Largest fleet | Refused writes |
+|---|---|---|---|---|---|
+| Kill | 390, 520 | 490, 530 | 290, 360 | 370, 510 | 0 |
+| Pause | 920 | 740 | 750 | 690 | 646, before the suspension of `max_queue_delay_ms` was built |
+| Partition | 1,250 | 1,080 | 590 | 670 | 0 |
+| Power loss | 770 | 980 | 920 | 740 | 71, while the machines returned |
+| Destroyed machine | 940 | 1,930 | 650 | 880 | 5,064, all on hot rows |
+
+The last three rows are gaps between two commits, so up to about 0.5 s more may have passed since the failure. Hot rows that
+several members write stalled for up to 2 s after a silent failure of any of them. A paused standby stalled writes for 310 to 350 ms.
+`dejima history check` found no violation in 1.5 million commits. The copies were not compared after the second kills and the destroyed machines.
+
+With standbys 1.4 ms away, the median p99 of three 20 s runs rose from 100 to 122 ms for standard writes, from 154 to 194 ms for hot
+ones, and from 9 to 23 ms for reads. Thirty minutes at that rate caused no failover and dropped no standby. These runs were not verified.
+
+The first kills, the pauses and the latency runs used 6999754, before the
+last change of the previous section. The rest used 200906a with that change. During the second kills and the destroyed machines, the standard p50 was
 already 110 to 120 ms without faults, against 75 ms half an hour earlier. The cause is unknown.
 
 ## What the simulator found
