@@ -87,7 +87,7 @@ feeds. The test now holds a row lock that the check needs, and fails at its last
 
 ## Delayed messages and paused processes
 
-Two of three runs of the gate at submission failed for one race each, after local runs had passed. To find more, a temporary patch delayed a node's
+Two of three CI runs failed for one race each, after local runs had passed. To find more, a temporary patch delayed a node's
 incoming frames, its worker channels, the end of its log syncs and its start. A pytest plugin paused random nodes, database backends and the test process.
 A process had a budget of 0.4 s of delay per second, so a test with few messages had most of them delayed and a test with many still ended.
 
@@ -102,15 +102,15 @@ a few percent of the runs, while delays reorder nearly every background message.
 
 | Failure | Cause | Change |
 |---|---|---|
-| A restarted member in maintenance reported `ready` for 80 ms (the gate) | It had logged its suspension without a sync, and an idle member never syncs. | The product syncs that record, and shows `suspended` only afterwards. |
+| A restarted member in maintenance reported `ready` for 80 ms (CI) | It had logged its suspension without a sync, and an idle member never syncs. | The product syncs that record, and shows `suspended` only afterwards. |
 | `peer uninstall` found an undecided vote after a clean stop: 8 of 24 runs with delays | The record of an abort needs no sync, so the stop dropped it. One rejected write before the stop reproduces it every time. | The product syncs the log at the end of the drain: 0 of 24. |
 | `test_backup_is_replayed_after_each_copy_was_rebuilt`: 3 of 24 runs with delays | It expected a write in one segment. If a segment ends between the vote and the commit, two have it. | The test waits until no live segment has the write: 0 of 20. |
-| `address already in use` at a start (one local gate) | Inferred from the ports, not reproduced: the cursor had wrapped around to a cluster with some nodes down. | A port has an owner process, and each test module is one. |
+| `address already in use` at a start (one local run of CI) | Inferred from the ports, not reproduced: the cursor had wrapped around to a cluster with some nodes down. | A port has an owner process, and each test module is one. |
 
 A member that was suspended while it was down still reports `ready` until the controller's next poll. Waiting for the controller would make each start
 depend on it, and the neighbors already refuse that member's writes.
 
-The cursor and the owners are in a file in `TMPDIR`, so runs with different values can still collide. That happened once, to a generator, and may also explain the first collision. All checks of the gate have one value.
+The cursor and the owners are in a file in `TMPDIR`, so runs with different values can still collide. That happened once, to a generator, and may also explain the first collision. All checks of CI have one value.
 
 Holding a bound socket per port was not taken, because commands allocate ports too and then exit. One range per pytest worker would wrap sooner within a module.
 

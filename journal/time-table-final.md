@@ -1,4 +1,4 @@
-# Where the time goes at the end of the round
+# Where the time goes in release 0.2.0
 
 ## Question
 
