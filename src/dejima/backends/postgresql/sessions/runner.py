@@ -66,7 +66,8 @@ def run_calls(connection: SessionConnection, calls: Sequence[bytes]) -> list[wir
     while connection.is_running or connection.cancellation is not None:
         waiting.wait_for_callback(register)
     connection.on_event = on_event
-    if connection.is_closed:
+    # A FATAL error can follow ReadyForQuery in one read, before the end of file closes the connection.
+    if connection.is_closed or (connection.error is not None and connection.error.get(b"V") != b"ERROR"):
         raise DatabaseUnavailableError("the session's backend has ended")
     if connection.error is not None and connection.error[b"C"] == _SERIALIZATION_FAILURE:
         raise DatabaseUnavailableError("the session's snapshot is outdated")
