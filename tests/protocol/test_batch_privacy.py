@@ -32,12 +32,16 @@ RECEIPTS = f"{VIEW} ride WHERE NOT EXISTS (SELECT 1 FROM hidden WHERE hidden.id 
 SECRET, REJECTED_RIDE, VISIBLE_RIDE = 777, 50, 60
 
 
-def create_scenario(receipt_groups, book_sql=BOOK, filter_peer="d", has_second_filter=False, **settings):
+def create_scenario(
+    receipt_groups, book_sql=BOOK, filter_peer="d", has_second_filter=False, is_flag_relayed=False, **settings
+):
     """`filter_peer` has the view of the receipts. Another one than d gets the rides from d.
 
     With `has_second_filter`, so does i, which shares its receipts with y.
+    With `is_flag_relayed`, d passes the hiding flags of i on to `filter_peer`.
     """
-    rule, flag_group = RejectRule(f"new.id = {REJECTED_RIDE}", "refused"), f"{filter_peer}i"
+    rule = RejectRule(f"new.id = {REJECTED_RIDE}", "refused")
+    flag_group = "di" if is_flag_relayed else f"{filter_peer}i"
     shares = {
         "a": [Share("ad", "ride", f"{VIEW} ride"), Share("ai", "hidden", f"{VIEW} hidden")],
         "i": [Share(group, "hidden", f"{VIEW} hidden", reject=(rule,)) for group in ("ai", flag_group)],
@@ -47,6 +51,9 @@ def create_scenario(receipt_groups, book_sql=BOOK, filter_peer="d", has_second_f
     if filter_peer != "d":
         shares[filter_peer] = [Share(f"d{filter_peer}", "ride", f"{VIEW} ride")]
         shares["d"] += shares[filter_peer]
+    if is_flag_relayed:
+        shares["d"] += [Share(group, "hidden", f"{VIEW} hidden") for group in (flag_group, f"d{filter_peer}")]
+        flag_group = f"d{filter_peer}"
     shares[filter_peer].append(Share(flag_group, "hidden", f"{VIEW} hidden"))
     for group in receipt_groups:
         shares[filter_peer].append(Share(group, "receipt", RECEIPTS, "reject", "reject", "reject"))
@@ -171,4 +178,14 @@ def test_refusal_by_a_member_that_withholds_an_earlier_step_releases_no_row():
 
     assert list(map(scenario.wait_for_status, bookings)) == [Status.COMMITTED] * 3 + [Status.REJECTED]
     assert any(vote.refusals for vote in scenario.list_messages(Vote, sender="i", vote_type=VoteType.WAITING))
+    assert list_leaked_rows(scenario) == []
+
+
+def test_refusal_of_a_flag_that_the_owner_would_relay_releases_no_row():
+    scenario = create_scenario(["fx"], filter_peer="f", is_flag_relayed=True, coalescing=False)
+    bookings = [book_ride(scenario, ride_id, is_hidden=False) for ride_id in (1, 2, 3)]
+    bookings.append(book_ride(scenario, REJECTED_RIDE))
+
+    assert list(map(scenario.wait_for_status, bookings)) == [Status.COMMITTED] * 3 + [Status.REJECTED]
+    assert scenario.get_counter("range_batches") > 0
     assert list_leaked_rows(scenario) == []

@@ -88,8 +88,16 @@ class ReleaseOrder:
         return receivers if receivers != self._votes[peer].pending_receivers else ()
 
     def may_block_input(self, refusing: Collection[str], waiting: Collection[str]) -> bool:
-        """Return whether a change that one of `refusing` has not forwarded could hide one of `waiting`."""
-        return any(self._compute_distance(peer, refusing) < math.inf for peer in waiting)
+        """Return whether a change that one of `refusing` has not forwarded could hide one of `waiting`.
+
+        The coordinator of other origins' writes relays their changes, so a path may pass it.
+        """
+        batch, origins = self._header.batch, {self._header.coordinator}.difference(refusing)
+        excluded_peers = set() if batch and batch.tickets else origins
+        return any(
+            self._find_sender_distance(peer, set(refusing) - {peer}, excluded_peers | {peer}) < math.inf
+            for peer in waiting
+        )
 
     def list_receivers_toward(self, peer: str, targets: Collection[str]) -> tuple[str, ...]:
         """Return the receivers of what `peer` withholds that lead to one of `targets`."""
