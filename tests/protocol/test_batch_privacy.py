@@ -62,6 +62,11 @@ def create_scenario(
         shares["d"].append(rides := Share("di", "ride", f"{VIEW} ride"))
         shares["i"] += [rides, Share("iy", "receipt", RECEIPTS, "reject", "reject", "reject")]
         shares["y"] = [Share("iy", "receipt", f"{VIEW} receipt")]
+    return start_scenario(shares, **settings)
+
+
+def start_scenario(shares, **settings):
+    """The letters of a group's name are its members."""
     groups = {
         name: Group(tuple(name), {share.table: TABLE for share in shares[name[0]] if share.group == name})
         for name in sorted({share.group for each in shares.values() for share in each})
@@ -188,4 +193,31 @@ def test_refusal_of_a_flag_that_the_owner_would_relay_releases_no_row():
 
     assert list(map(scenario.wait_for_status, bookings)) == [Status.COMMITTED] * 3 + [Status.REJECTED]
     assert scenario.get_counter("range_batches") > 0
+    assert list_leaked_rows(scenario) == []
+
+
+def test_refusal_by_the_sender_of_a_row_releases_no_row_that_also_awaits_another_group():
+    """Member f defers the receipt for a flag from i, and withholds it for one from z."""
+
+    def share_table(table, *groups, **options):
+        return [Share(group, table, f"{VIEW} {table}", **options) for group in groups]
+
+    rule = RejectRule(f"new.id = {REJECTED_RIDE}", "refused")
+    receipts = Share("fx", "receipt", RECEIPTS, "reject", "reject", "reject")
+    scenario = start_scenario(
+        {
+            "a": share_table("ride", "ad") + share_table("hidden", "ai") + share_table("receipt", "az"),
+            "d": share_table("ride", "ad", "di"),
+            "i": share_table("ride", "di", "fi") + share_table("hidden", "ai", "fi", reject=(rule,)),
+            "f": [*share_table("ride", "fi"), *share_table("hidden", "fi", "fz"), receipts],
+            "x": share_table("receipt", "fx"),
+            "z": share_table("hidden", "fz") + share_table("receipt", "az"),
+        }
+    )
+    flags = scenario.hold_messages(Delta, sender="a", receiver="i")
+    booking = book_ride(scenario, REJECTED_RIDE)
+    scenario.wait_for_message(Vote, sender="f", vote_type=VoteType.WAITING)
+    scenario.release_messages(flags)
+
+    assert scenario.wait_for_status(booking) is Status.REJECTED
     assert list_leaked_rows(scenario) == []

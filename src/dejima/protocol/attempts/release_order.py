@@ -94,10 +94,17 @@ class ReleaseOrder:
         """
         batch, origins = self._header.batch, {self._header.coordinator}.difference(refusing)
         excluded_peers = set() if batch and batch.tickets else origins
+        find_distance = self._alliance.group_graph.find_distance
         return any(
-            self._find_sender_distance(peer, set(refusing) - {peer}, excluded_peers | {peer}) < math.inf
+            find_distance(self._list_possible_senders(peer), refusing, excluded_peers | {peer}) < math.inf
             for peer in waiting
         )
+
+    def _list_possible_senders(self, peer: str) -> set[str]:
+        """A vote does not name the senders for which `peer` defers a change that it also withholds."""
+        groups = self._votes[peer].checksums.keys()
+        members = (other for other, vote in self._votes.items() if not groups.isdisjoint(vote.checksums))
+        return self._list_senders(peer).union(members) - {peer}
 
     def list_receivers_toward(self, peer: str, targets: Collection[str]) -> tuple[str, ...]:
         """Return the receivers of what `peer` withholds that lead to one of `targets`."""
