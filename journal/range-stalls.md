@@ -96,13 +96,43 @@ raise the limit by about half. It needs a channel between workers, and was not b
 
 With 10% rejections, a batch of 32 needs about three rounds of substitutes, each a vote of its fleets. Only the withdrawal of a step within its attempt would avoid them.
 
-After a fault, the claims that cannot be batched still form a [convoy](step-cache.md#claims-that-cannot-be-batched). With 80 hot bookings/s,
-one history run needed 36 and 32 s to recover, while simulations shared its cores. One without these changes, and without those simulations, needed at most 3 s. Run side by side on saturated cores,
-both versions stopped for lack of progress before the first recovery. So a loss from these changes is neither shown nor excluded.
+After a fault, the claims that cannot be batched still form a [convoy](step-cache.md#claims-that-cannot-be-batched). The next section measures it.
+
+## Recovery from faults
+
+One history run with these changes needed 36 and 32 s to recover, on shared cores, and one without them at most 3 s. **Runs side by side show no loss: the former code has the same stalls.**
+
+826c3dd5 and 4c87e328 ran at the same time with the same seeds, on eight cores each: `dejima history run --rate 40 --hot-zone-rejected-percent 8`. The `production` template had `--scale 0.1`, 2 apps,
+2 dispatchers, 4 fleets and `--sql-fraction 0.5`, and `dispatcher_1` had three workers that run attempts. *Random* is `--faults 20`. *Targeted* replaces the schedule with two series of a kill and a pause
+of `dispatcher_1`, of one of its workers, and of `app_1`. A figure is the longest time in seconds from "every node is ready" to "recovered". A run stops after 60 s.
+
+| Hot bookings/s | Faults, seed | Before | After | Machine |
+|--:|---|--:|--:|---|
+| 50 | Targeted, 1 | 2.5 | 1.1 | Other tests ran on it. |
+| 50 | Targeted, 2 | 0.8 | 0.8 | Reserved cores |
+| 50 | Random, 5 | 3.3 | 3.3 | Reserved cores |
+| 80 | Random, 5 | 3.3 | 3.9 | Reserved cores |
+| 80 | Targeted, 3 | **31.2**, and three more over 12 | 2.0 | Reserved cores |
+| 80 | Random, 6 | Stops in round 4 | 20.2 and 41.8, then stops in round 6 | Two more alliances ran on other cores from round 4. |
+| 80 | Random, 5 | Stops in round 1 | Stops in round 2 | Saturated by other tests |
+| 80 | Targeted, 11 | Stops in round 1 | 57.8, then interrupted | Four alliances at once |
+| 80 | Targeted, 12 | Stops in round 1 | Stops in round 1 | The same, and up to 51% stolen |
+| 100 | Random, 5 | Stops in round 1 | Stops in round 1 | The same |
+| 60 | Random, 6 | Stops in round 1 | Stops in round 1 | 2 to 23% stolen |
+| 60 | Targeted, 4 | Stops in round 3 | 37.0, interrupted after round 5 | Up to 15% stolen |
+
+Only four pairs had quiet cores, so a small difference would not show. In no pair did the new code stop in an earlier round, and none of its finished runs had a violation.
+
+A stall is no deadlock: the peers commit 130 to 260 attempts/s meanwhile, while the range's queue stays full and the apps refuse bookings with `queue_timeout`. An audited load makes half of its SQL writes
+send a NOTIFY or write an unmanaged table, so about a quarter of these claims cannot be batched. 80/s is probably near the range's limit for that mix, where the backlog of a fault hardly drains.
+No run varied that share.
+
+One run of the former code found [another bug](bugs/terminated-backend-rejects-write.md), which the new code had too.
 
 ## Wrong guesses
 
 - I took the first thinned run, 56/116, for the gain of the first three changes. The former code also commits 500/s there when the cores are quiet, at a p99 of 450.
+- I suspected these changes of the slow recoveries, from one run of each version under different loads.
 - I expected the window to be the limit. A wider one only cost CPU time, once a refusal no longer waited.
 
 ## Checks
