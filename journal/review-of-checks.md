@@ -95,3 +95,31 @@ above. No seed or timeout was eased. Nobody else has reviewed these corrections.
 | The tests and the reference model of amended `RETURNING` and of side-effect authors were reverted | Accepted: they check the promised behavior | |
 | A UUID child without a foreign key became an expected failure | Accepted: the assertion is kept | |
 | All other changes | As strict, or stricter | |
+
+## Changes from 826c3dd5 to 829a325c
+
+An independent tester (a model) read the changes of existing tests, generators and benchmarks. The rules and checks of `gimlet`, and those of the simulator, are unchanged.
+
+| Change | Verdict | Correction |
+|---|---|---|
+| `test_server_locks.py` stopped waiting once the slow write had ended | Weaker: a write that failed before its sleep passed | Only its success ends the wait. |
+| `test_step_cache.py` no longer compared the assigned rides in one schedule | Weaker | It compares them again. |
+| `test_decimal_comparisons.py` expects `putback_mismatch` for 0.3 in a view of `fare + 0.2`, which was accepted | Accepted: an upgrade step in the changelog, with exact stored values | |
+| The differential generator uses one timestamp format per SQLite schema, and a default that names it | Accepted: other formats are refused now. It expects the exact text and skips no write, but generates no mixed column. | |
+| `test_parameter_comparisons.py`, `test_value_meaning.py` and two engine tests write one timestamp format | Accepted: `test_timestamp_formats.py` asserts the refusal of others | |
+| `slow_member` omits failures from its percentiles, and warms up for 12 s instead of 5 | Accepted: it prints the failures, and the manual says so. Earlier percentiles are not comparable. | |
+| An expected failure in `test_waiting_ddl.py` ends after 30 s, and two archive tests wait for the last segment | As strict | |
+| `test_batch_privacy.py`, `test_wide_groups.py`, `test_late_inputs.py`, `test_privacy.py`, `test_imports.py` | Stricter | |
+
+The tester also tried to break the changes of the protocol. That found [four leaks](bugs/batch-releases-hidden-rows.md#refusals-that-the-coordinator-overlooked)
+and [a wrong claim](bugs/claim-skips-returned-row.md#the-step-cache-had-the-same-fault). The rest held:
+
+| Change | Test | Result |
+|---|---|---|
+| 05ee5f0c, statements without the earlier replays | 16,000 random PostgreSQL batches with unique keys, foreign keys and triggers, against serial runs | Equal. Without its validation, each of four seeds fails within 500 batches. |
+| 08020711, shedding | Limits injected at random times into 108 simulated runs, which aborted over 5,000 attempts | No violation |
+| 110faedc, no early seals with a backlog | The owner or an origin crashes or pauses during 80 bookings | The others decide within 0.62 s or 0.16 s, as without the limit |
+| db8074d7, eight pings per interval | 21 slow neighbors pause together | All are unreachable after 0.69 s, as without the limit |
+| 96082f65, f59b1665, 979e82b9, ebe89630 | Over 2,000 new runs of the claim and batch generators, half with workers | No violation |
+| All | 1,291 new seeds of `dejima simulate`, in all six modes | One failed: `--reconfigure --seed 7200065`, a joiner's `group_not_started`. That is a known issue, and fails at 826c3dd5 too. |
+| 88bcd17e, d9b55a24, 9eb834bb, d5410d7c, 534ab34d, 331e1f8f, f757e548 | Read only. Memory under the new thresholds of the garbage collector was not measured. | No fault was found |

@@ -17,3 +17,22 @@ one, the batch now aborts without a `Proceed`, its refused steps run alone, and 
 | A `Proceed` for the steps up to the refused one | It keeps the batch, but needs a release for each withdrawn refusal, and new state at every peer. |
 
 Both were found by reading. About 300 random rule sets around a contended range, each compared with a serial run, showed nothing, because the stored rows were always right.
+
+## Refusals that the coordinator overlooked
+
+efb88401 keeps a row withheld if a member refuses the change that hides it. An independent tester (a model) found four schedules that still sent the row.
+Each has a test in `tests/protocol/test_batch_privacy.py`, and no fix changes a message.
+
+| Assumption | Schedule | Fix |
+|---|---|---|
+| A refusing member votes no | It votes yes for a refused probe. Since f59b1665, a refusal that precedes the waiting vote makes the write a probe. | e767934f: the write runs alone |
+| The same | It votes that it waits, because it withholds an earlier step. | c09c37cd: likewise |
+| No hiding change passes the coordinator | The owner of a range relays the changes of other origins. | 28f6553d: a path may pass the coordinator of a batch with tickets |
+| A vote names every awaited sender | A peer withholds a row for one group, and would defer it for another. Its vote names only the first. This needs no batch. | 829a325c: each voter that shares a changed group with it counts as a sender |
+
+**Method.** Random trees carried the rides and their hiding flags among four or five members, with random rejections and filtered receivers. Each seed ran as a burst
+and one write at a time, and all deltas to the filtered receivers were searched for the hidden value. The second and third schedules each showed in under 1% of the seeds.
+The first was predicted from the code, and the fourth from a vote in one of those traces. After the last fix, 324 seeds showed no leak, which is too few to exclude one as rare.
+
+**Cost.** In 424 seeds with a rule that refuses a ride until its withheld receipt arrives, each status equaled that of a serial run without these checks.
+In 12 s of a hot zone with 150 bookings per second, 10% of them rejected, no batch had both a waiting and a refusing member. Latency was not compared.
