@@ -119,7 +119,7 @@ of `dispatcher_1`, of one of its workers, and of `app_1`. A figure is the longes
 | 80 | Targeted, 12 | Stops in round 1 | Stops in round 1 | The same, and up to 51% stolen |
 | 100 | Random, 5 | Stops in round 1 | Stops in round 1 | The same |
 | 60 | Random, 6 | Stops in round 1 | Stops in round 1 | 2 to 23% stolen |
-| 60 | Targeted, 4 | Stops in round 3 | 37.0, interrupted after round 5 | Up to 15% stolen |
+| 60 | Targeted, 4 | Stops in round 3 | 45.6, interrupted after round 6 | Up to 15% stolen |
 
 Only four pairs had quiet cores, so a small difference would not show. In no pair did the new code stop in an earlier round, and none of its finished runs had a violation.
 
