@@ -102,6 +102,8 @@ class ReleaseOrder:
 
     def _list_possible_senders(self, peer: str) -> set[str]:
         """A vote does not name the senders for which `peer` defers a change that it also withholds."""
+        if not self._votes[peer].pending_receivers:
+            return self._list_senders(peer)  # It withholds an alternative, which no partial release sends.
         groups = self._votes[peer].checksums.keys()
         members = (other for other, vote in self._votes.items() if not groups.isdisjoint(vote.checksums))
         return self._list_senders(peer).union(members) - {peer}
