@@ -65,6 +65,10 @@ def create_scenario(
     return start_scenario(shares, **settings)
 
 
+def share_table(table, *groups, **options):
+    return [Share(group, table, f"{VIEW} {table}", **options) for group in groups]
+
+
 def start_scenario(shares, **settings):
     """The letters of a group's name are its members."""
     groups = {
@@ -198,10 +202,6 @@ def test_refusal_of_a_flag_that_the_owner_would_relay_releases_no_row():
 
 def test_refusal_by_the_sender_of_a_row_releases_no_row_that_also_awaits_another_group():
     """Member f defers the receipt for a flag from i, and withholds it for one from z."""
-
-    def share_table(table, *groups, **options):
-        return [Share(group, table, f"{VIEW} {table}", **options) for group in groups]
-
     rule = RejectRule(f"new.id = {REJECTED_RIDE}", "refused")
     receipts = Share("fx", "receipt", RECEIPTS, "reject", "reject", "reject")
     scenario = start_scenario(
@@ -221,3 +221,24 @@ def test_refusal_by_the_sender_of_a_row_releases_no_row_that_also_awaits_another
 
     assert scenario.wait_for_status(booking) is Status.REJECTED
     assert list_leaked_rows(scenario) == []
+
+
+def test_refusal_of_a_flag_that_the_origin_would_relay_releases_no_row():
+    """Member d derives the flag from the ride. It reaches f only through i and the origin."""
+    rule = RejectRule(f"new.id = {REJECTED_RIDE}", "refused")
+    flags = f"SELECT id, zone, zone AS value FROM ride WHERE value = {SECRET}"
+    receipts = Share("fx", "receipt", RECEIPTS, "reject", "reject", "reject")
+    scenario = start_scenario(
+        {
+            "a": share_table("ride", "ad", "af") + share_table("hidden", "ai", "af"),
+            "d": [*share_table("ride", "ad"), Share("di", "hidden", flags, "reject", "reject", "reject")],
+            "i": share_table("hidden", "di", "ai", reject=(rule,)),
+            "f": [*share_table("ride", "af"), *share_table("hidden", "af"), receipts],
+            "x": share_table("receipt", "fx"),
+        }
+    )
+
+    for ride_id, status in ((1, Status.COMMITTED), (REJECTED_RIDE, Status.REJECTED)):
+        insert = SqlAction(f"INSERT INTO ride VALUES ({ride_id}, 0, {SECRET})")
+        assert scenario.wait_for_status(scenario.submit_transaction("a", insert)) is status
+        assert list_leaked_rows(scenario) == []

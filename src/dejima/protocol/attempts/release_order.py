@@ -90,14 +90,11 @@ class ReleaseOrder:
     def may_block_input(self, refusing: Collection[str], waiting: Collection[str]) -> bool:
         """Return whether a change that one of `refusing` has not forwarded could hide one of `waiting`.
 
-        The coordinator of other origins' writes relays their changes, so a path may pass it.
+        A path may pass the coordinator, which relays other origins' changes and other members' side effects.
         """
-        batch, origins = self._header.batch, {self._header.coordinator}.difference(refusing)
-        excluded_peers = set() if batch and batch.tickets else origins
         find_distance = self._alliance.group_graph.find_distance
         return any(
-            find_distance(self._list_possible_senders(peer), refusing, excluded_peers | {peer}) < math.inf
-            for peer in waiting
+            find_distance(self._list_possible_senders(peer), refusing, [peer]) < math.inf for peer in waiting
         )
 
     def _list_possible_senders(self, peer: str) -> set[str]:
