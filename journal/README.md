@@ -8,6 +8,7 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Amendments and origins](amendments.md)
 - [Workers that evaluate attempts](attempt-workers.md)
 - [A booking without a deferral](booking-deferral.md)
+- [What batching wasted at a busy origin](busy-origins.md)
 - [The highest rates on one machine, and restarts with many keys](chain-rates.md)
 - [One feed event per transaction](change-feed-cursors.md)
 - [A gate under eight minutes](ci-time.md)
@@ -30,8 +31,10 @@ One file per design decision: the problem, each option with its numbers, and the
 - [The rows of an evicted member](evicted-rows.md)
 - [Evaluating expressions](expressions.md)
 - [Refusing the writes of a hot row within a second](failure-latency.md)
+- [An independent check of the promises, with power losses and partitions](fault-check-on-machines.md)
 - [An independent fault check of attempt workers and suspension](fault-check-workers-and-suspension.md)
 - [A hundred consumers of the change feed](feed-fan-out.md)
+- [Frames, wake-ups and pauses per write](frames.md)
 - [Migrations of frameworks under load](framework-migrations.md)
 - [`gimlet` on 76 machines: HTTP workers, full size and 30 minutes](full-size.md)
 - [What a hint says](hints.md)
@@ -49,9 +52,13 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Model checking the protocol as built](model-checking.md)
 - [The process layout of a busy peer](multi-core-layouts.md)
 - [A MySQL back end with one writer connection](mysql-back-end.md)
+- [An independent check of the MySQL back end, and of three protocol fixes](mysql-check.md)
+- [Independent test of the MySQL port and of SQLite's timestamp formats](mysql-port-review.md)
+- [A MySQL port on emulated sessions](mysql-port.md)
 - [Native sessions on PostgreSQL](native-sessions.md)
 - [An alliance written from the manual](new-user-alliance.md)
 - [Notifications of a trial](notifications.md)
+- [The one-machine figures against b4dd146](one-machine-figures.md)
 - [Ordered claims in one trial](ordered-claims.md)
 - [Which timestamp to propose](ordering-waits.md)
 - [What a write costs at its origin](origin-costs.md)
@@ -77,6 +84,7 @@ One file per design decision: the problem, each option with its numbers, and the
 - [The wait for the timestamp order](pushed-floors.md)
 - [Batches at the owner of a contended range](range-batches.md)
 - [Range locks](range-locks.md)
+- [What stopped the batches of a hot zone](range-stalls.md)
 - [A wider window for a hot zone, and why it was reverted](range-window.md)
 - [An independent check of receipts](receipts-check.md)
 - [Receipts](receipts.md)
@@ -115,10 +123,13 @@ One file per design decision: the problem, each option with its numbers, and the
 - [Suspension and catch-up](suspension.md)
 - [Where the time goes at b4dd146](time-table-b4dd146.md)
 - [Where the time goes with batched claims and compiled plans](time-table-batches.md)
+- [Where the time goes in release 0.2.0](time-table-final.md)
+- [Where the time goes on 500 one-core machines](time-table-machines.md)
 - [Where the time goes with 1,049 members](time-table-members.md)
 - [Where the time goes after the cuts per write](time-table-tails.md)
 - [Where the time goes with workers that evaluate attempts](time-table-workers.md)
 - [Timelines](timelines.md)
+- [One separator and offset per SQLite timestamp column](timestamp-formats.md)
 - [Trials in worker processes](trial-worker.md)
 - [Unmanaged tables and prepared transactions](unmanaged-tables.md)
 - [Verifying copies while writes continue](verify-at-one-timestamp.md)
