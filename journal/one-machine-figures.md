@@ -77,3 +77,14 @@ That is 2.9x of b4dd146 and 1.7x of 2 cores, against goals of 3x and 2.5x. Four 
 
 The p99 is 1.06, 1.54 and 1.08 times the skeleton's, but b4dd146's is as low on this machine. **A write takes 3 to 9% more CPU time than at b4dd146.**
 So most of the 1.5x of befe0ab's time that [one-core machines](time-table-machines.md) showed is probably older than b4dd146. befe0ab did not run here.
+
+## TPC-B through the SQL port
+
+`benchmarks.sql_port pgbench --scripts tpcb-like --seconds 3`, in transactions per second. The balances added up. b4dd146 was not run.
+
+| Tables | Direct | PgBouncer | SQL port | CPU µs of the peer; of its workers |
+|---|---|---|---|---|
+| Managed | 4,278, 4,444, 4,708 | 3,466, 3,413, 3,670 | 639, 652, 653 | 1,037; 2,299 |
+| Unmanaged | 4,537, 4,391, 4,086 | 3,258, 3,554, 3,478 | 2,994, 2,783, 3,060 | 1; 527 |
+
+The ratios, 0.15 and 0.66, are above [those on 8 Xeon cores](origin-costs.md). That is no gain of the code: the peer still computes for 1.0 ms per managed transaction, and the direct connection is slower here.
