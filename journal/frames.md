@@ -86,6 +86,17 @@ Those cores were too noisy to show an effect on the p99 of the writes. The chang
 So the cycle between a relayed `Transaction` and its locks, some 30 objects, is broken at its end. A SQLite session still leaves about 340 in cycles. A full collection therefore
 follows 300 of the middle generation, about every 220 s at a busy peer. In 200 s on overloaded cores, it took 28 to 48 ms there, and the longest of 3,700 young ones took 14 ms.
 
+The thresholds do not change the memory use. The table has the anonymous resident MB of the largest peer, from one run each of a `gimlet` with six members and 70% of the requests on the SQL port.
+
+| Load | Thresholds | 10 s | 130 s | 250 s | 290 s | 330 s |
+|---|---|---|---|---|---|---|
+| SQLite, 100 writes/s | New | 55 | 73 | 83 | 84 | 84 |
+| | Old | 56 | 73 | 84 | 84 | |
+| `production` on PostgreSQL, 54 writes/s | New | 71 | 90 | 98 | 100 | |
+| | Old | 73 | 90 | 96 | 98 | |
+
+The busy PostgreSQL peers still grew by about 3 MB a minute with either setting, so these runs do not show their bound. Nor does one of 3 minutes with trial workers, which grew from 53 to 58 MB at most.
+
 ## A storm of pings
 
 A status request pings all neighbors. If the pongs took 30 ms, `LinkMonitor` pinged each of them ten times a second, which kept busy cores busy. It now pings eight peers per interval, in turn.

@@ -73,3 +73,5 @@ Once one claim waited for locks, every later trial queued behind it and ran agai
 | 500/s; 10% | 6%, 14% and 19% fail | 73/752, 5% fail, 302/1,495 |
 
 The lock waits fell by about half. One pair of real runs on idler cores recovered equally fast with and without it.
+
+An independent tester (a model) read the fix of a cached claim's validation (012f6880) and found no fault. 207 new seeds of `run_batch_seed` equaled a serial execution.

@@ -36,3 +36,16 @@ The first was predicted from the code, and the fourth from a vote in one of thos
 
 **Cost.** In 424 seeds with a rule that refuses a ride until its withheld receipt arrives, each status equaled that of a serial run without these checks.
 In 12 s of a hot zone with 150 bookings per second, 10% of them rejected, no batch had both a waiting and a refusing member. Latency was not compared.
+
+## A second check of those fixes
+
+Another tester (a model) found two faults.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A fifth leak: an origin relays a flag that another member derives from the write. After a refusal on that path, the row was released. This needs no batch. | Predicted from the code; 2 of 62 random trees with a derived flag showed it | 4dad845f: a path may pass every coordinator |
+| 829a325c rejected a valid write. A peer that withholds an alternative of contradicting deltas names no receivers, so nothing was released and a neighbor's provisional refusal became final. | Seed 52 of `test_split_rows.py`, which failed on main | 4d871827: such a peer counts only the senders that it names |
+
+With 4dad845f's rule, 151 of those trees leaked nothing because of a refusal, and in 232 seeds with a rule that needs a withheld row, each status equaled that of a serial run.
+With both fixes, 453 seeds of split rows with a filter passed. In 38 of the 151 trees, the filter is at the origin and the row itself causes the flag. That row is sent even without a refusal,
+as docs/security.md states. The write can then be rejected as `non_convergent` alone, although it commits in a batch.
