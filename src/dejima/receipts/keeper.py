@@ -119,6 +119,21 @@ class ReceiptKeeper:
                     awaited_counts[group, member] += 1
                 self._unchecked.add(key)
 
+    async def handle_messages(self, messages: Iterable[tuple[str, ReceiptMessage]]) -> None:
+        """Answer only the last copy of a request.
+
+        Each answer reads the database, and overdue requests repeat every second. If all were answered, a
+        signer that has fallen behind would have ever more of them to answer before it signs again.
+        """
+        requests: dict[tuple[str, str, int], ReceiptRequest] = {}
+        for sender, message in messages:
+            if isinstance(message, ReceiptRequest):
+                requests[sender, message.group, message.second] = message
+            else:
+                await self.handle_message(sender, message)
+        for (sender, _, _), request in requests.items():
+            await self.handle_message(sender, request)
+
     async def handle_message(self, sender: str, message: ReceiptMessage) -> None:
         if isinstance(message, ReceiptRequest):
             return await self._answer_request(sender, message)

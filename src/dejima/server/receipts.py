@@ -113,8 +113,7 @@ class ReceiptService:
                 await keeper.sign_commits(
                     self._peer.position if self._is_enabled else self._end_position, now
                 )
-            for _ in range(len(self._port.inbox)):
-                await keeper.handle_message(*self._port.inbox.popleft())
+            await keeper.handle_messages([self._port.inbox.popleft() for _ in range(len(self._port.inbox))])
             if is_renewal := self._is_enabled and time.monotonic() > renewal_time:  # Or it would expire.
                 renewal_time = time.monotonic() + self._renewal_seconds
             await keeper.flush_work(renews_progress=is_renewal)
