@@ -288,3 +288,15 @@ def test_member_that_did_not_vote_gets_no_batch_and_is_not_awaited():
     assert group.compute_lags() == {}
     assert group.list_values(second_id, "c", "a") == [2]
     assert group.export_receipt(first_id, "a", "c").unsigned_keys == []
+
+
+def test_repeated_requests_of_one_pass_get_one_answer():
+    group = Group()
+    group.commit_values("value")
+    group.run_seconds(signers="b", drops_messages=True)
+    requests = [("a", ReceiptRequest("pool", START_SECOND, []))] * 100
+
+    asyncio.run(group.members["b"].keeper.handle_messages(requests))
+
+    [(_, receiver, reply)] = group.messages
+    assert (receiver, len(reply.batches)) == ("a", 1)
