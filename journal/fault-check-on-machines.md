@@ -18,10 +18,11 @@ The check is model-written, by a tester who wrote none of the code under test.
 | Only `writers` change a table | Two fleets try to change the tariff every 2 s. A commit would also violate P5. |
 | A crash or a failover loses no receipt | Four receipts are exported and verified for each of 200 random bookings, and for each booking acknowledged within 1 s of a fault's start. |
 | Writes continue while the level is raised | One alliance starts at level 3, and publishes level 4 between two faults. |
+| A listed peer joins by standing consent, also across a crash | In a fourth alliance, only the authority and the joiner edit their files. The joiner loses power during its join, and `dejima verify` finds its copy equal. |
 
 The record cannot show:
 
-- Standing consent. The tariff's group has the policy, but nobody joins or leaves. Nor is there any other reconfiguration, migration, eviction or backup.
+- The joiner's reads and feed, a leave, or any other reconfiguration, migration, eviction or backup.
 - Two releases in one alliance, large transactions, Datalog, clock changes, or the MySQL wire protocol: MySQL members take their writes over HTTP.
 - A torn block or a missing directory sync. These power losses keep each 4 KiB block whole, and any sync saves all renames.
 - P4 for a member during its own recorded fault. Some member has one for 30 to 55% of a load.
@@ -29,7 +30,7 @@ The record cannot show:
 
 ## Method
 
-Eight virtual machines with 4 cores ran three alliances side by side, with CPython 3.14, PostgreSQL 15, MySQL 8.4.2 and MariaDB 10.11.19. A ninth
+Eight virtual machines with 4 cores ran these alliances side by side, with CPython 3.14, PostgreSQL 15, MySQL 8.4.2 and MariaDB 10.11.19. A ninth
 with 8 cores sent their audited loads, and was never cut off. The [commands](../docs/benchmarks.md#checking-the-promises-on-several-machines) are the manual's.
 
 | Alliance | Members | Features | Shared writes/s |
@@ -37,9 +38,44 @@ with 8 cores sent their audited loads, and was never cut off. The [commands](../
 | `production` | 8 on PostgreSQL, 3 on MySQL or MariaDB | Trial, attempt and port workers. The hot zone's dispatcher, which is the controller, has two standbys and a server on a fourth machine. | 100, and 50 hot-zone bookings with 10% rejections and their later steps |
 | `minimal` | 4 on SQLite, 3 on PostgreSQL, 4 on MySQL or MariaDB | Attempt and port workers. Three SQLite members have two standbys each. | 200 |
 | `chain --amendments` | 2 on SQLite, 1 on PostgreSQL, 2 on MariaDB | Port workers, mirror processes on other machines, level 3 | 40 |
+| `chain` with a joiner, not in the rehearsals | 2 on SQLite, 2 on PostgreSQL, 2 on MariaDB | Standing consent | 30 |
 
 The first two suspend a fleet after 1.5 s, sign receipts, and use the SQL port for half of the writes. A fault is recorded for each node of its machine. It ends 1 s after
 the first status samples in which that member is ready and neither suspended nor unreachable, and after a power loss not before `cluster up` has returned.
+
+## The last three runs
+
+| Run | Commit | Load | Power losses, of them at all machines | Partitions | Other faults |
+|---|---|---|---|---|---|
+| A | 7c24d77 | All four alliances for 395 s | 11, 2 | 5, one of them one-way | A paused machine, killed and paused workers |
+| B | The source of 5ec9864 | The first two for 235 s, at 50 to 60% of the rates | 6, 2 | 3, one of them one-way | Killed workers |
+| C | c146c3c, which lacks only the fix 5ec9864 | All four for 275 s, at those lower rates | 7, 2 | 3, one of them one-way | A paused machine, killed workers |
+
+**No checked record has a lost, partial or repeated write, a stale read, an order cycle or a private marker at another member.** The checker did not pass
+`production` or `minimal`, for the refusals below. Former primaries refused all 46 reads. The counts of writes include local ones.
+
+| Run | Alliance | Committed writes | Reads | Missed writes in catch-ups | Reported |
+|---|---|---|---|---|---|
+| A | `production` | | | | **No verdict** |
+| A | `minimal` | 92,161 | 34,380 | 2,318 | P4: 197 at cut-off or paused primaries, and **59 without a fault** |
+| A | `chain`, with a joiner | 6,277, 10,236 | 36,033, 27,743 | | Nothing |
+| B | `production` | 32,868 | 12,964 | 466 | 15 rejections, each without a free vehicle of a present fleet |
+| B | `minimal` | 29,638 | 23,350 | 301 | P4: 74 at cut-off primaries, and 2 with 40001 during a takeover |
+| C | `production` | 36,693 | 12,986 | 325 | 48 such rejections |
+| C | `minimal` | 34,043 | 22,722 | 439 | P4: 60 at cut-off primaries, and 3 with 40001 during a takeover or a restart of all replicas |
+| C | `chain`, with a joiner | 3,278, 3,598 | 18,474, 14,366 | | Nothing |
+
+In C, the counters and logs show 47,100 attempts in workers, 2,190 batches of claims and 350 refused ones, 10 suspensions and resumptions, 26 promotions,
+63 repaired logs and 25 lost workers. All 5,164 ordered claims of B and 5,595 of C were in order. No write of a non-writer committed: in C, 438 got `not_a_writer`.
+No start in A or C compared its copies, so the stop stamp's fix holds.
+
+| Finding | Cause | Result |
+|---|---|---|
+| In A, the hot zone's dispatcher signed no receipt for at least 106 s, and also none while it was idle. | Eight members repeat up to 64 overdue requests each second. It answered each from its remote database before it signed again, and that connection was busy throughout. The cause was read from the code, and not reproduced. | 5ec9864 answers a repeated request once per pass. With it, all 3,008 receipts of B verified. |
+| In C, 158 of 1,612 exports in `production` got 404, while the status showed no lag. The five that were printed were at that dispatcher. All 6,000 of `minimal` in A and C verified. | **Unknown.** A peer tracks only 64 seconds per signer, and requests the others at an export. Each export was tried once, and the machines were gone before a second try. | Open. It may be the same stall, or a loss. |
+| In A, the `production` load ended with 7,015 unsent arrivals, so it wrote no complete record. | The hot zone took 27 to 38 of its 50 bookings per second even without faults, with a 3 ms round trip and up to 15% stolen time. Its copies were equal. | B and C used lower rates. They do not replace a verdict at this rate. |
+| In A, 57 local writes at a MariaDB member were `pending` for up to 7 s, and 2 timed out, 11 s after a partition. | Both members of that server made about one commit per second, with up to 100 transactions each. Overload is probable, but unconfirmed. | Open |
+| In C, one status sample each listed four members as absent outside a recorded fault. | Not examined | Open |
 
 ## What the rehearsals found
 
@@ -79,4 +115,7 @@ The runs shared 16 cores with other work. None was repeated. Writes include loca
 | The first without `--suspension` | 46b09d0 | 4204 | 60 | 22,054 | No violation |
 | The second with workers and `--kind kill-worker` | 46b09d0 | 4205 | 60 | 16,835 | No violation |
 | A recorder and a checker that share no code with the product: five peers in cycles, with workers, amendments and large transactions | 46b09d0 | 4203 | 37 | 15,391 | No violation |
-| `tests.generators.failover` | 46b09d0 | 4206000 to 4206010 | | | No failure |
+| `tests.generators.failover` | 46b09d0 | 4206000 to 4206010 | 111 | | No failure |
+| The separate recorder and checker | 7c24d77 | 4222 | 41 | 11,908 | No violation |
+| The third, with 30% rejections | 7c24d77 | 4223 | 40 | 25,930 | No violation |
+| The second with workers | 7c24d77 | 4224 | 50 | 16,179 | No violation |
