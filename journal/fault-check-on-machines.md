@@ -73,7 +73,7 @@ No start in A or C compared its copies, so the stop stamp's fix holds.
 |---|---|---|
 | In A, the hot zone's dispatcher signed no receipt for at least 106 s, and also none while it was idle. | Eight members repeat up to 64 overdue requests each second. It answered each from its remote database before it signed again, and that connection was busy throughout. The cause was read from the code, and not reproduced. | 5ec9864 answers a repeated request once per pass. With it, all 3,008 receipts of B verified. |
 | In C, 158 of 1,612 exports in `production` got 404, while the status showed no lag. The five that were printed were at that dispatcher. All 6,000 of `minimal` in A and C verified. | **Unknown.** A peer tracks only 64 seconds per signer, and requests the others at an export. Each export was tried once, and the machines were gone before a second try. | Open. It may be the same stall, or a loss. |
-| In A, the `production` load ended with 7,015 unsent arrivals, so it wrote no complete record. | The hot zone took 27 to 38 of its 50 bookings per second even without faults, with a 3 ms round trip and up to 15% stolen time. Its copies were equal. | B and C used lower rates. They do not replace a verdict at this rate. |
+| In A, the `production` load ended with 7,015 unsent arrivals, so it wrote no complete record. | The hot zone committed 30 to 38 of its 50 bookings per second even without faults, with a 3 ms round trip and up to 15% stolen time. Its copies were equal. | B and C used lower rates. They do not replace a verdict at this rate. |
 | In A, 57 local writes at a MariaDB member were `pending` for up to 7 s, and 2 timed out, 11 s after a partition. | Both members of that server made about one commit per second, with up to 100 transactions each. Overload is probable, but unconfirmed. | Open |
 | In C, one status sample each listed four members as absent outside a recorded fault. | Not examined | Open |
 
